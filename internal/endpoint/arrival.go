@@ -17,7 +17,9 @@ import (
 
 // arrive tells the application of a peer that is not listed, and of all that it is doing.
 func (e *Endpoint) arrive(now time.Duration, p *peers.Peer) {
-	if all := e.members.PeersThat((*peers.Peer).Listed); len(all) >= wire.Places-1 { // so one that seemed to be changing slots has none
+	alike := func(slot wire.Slot) bool { return slot.Extra() == p.Slot.Extra() }
+	all := e.members.PeersThat(func(o *peers.Peer) bool { return o.Listed() && alike(o.Slot) })
+	if len(all)+int(bit(alike(e.members.Slot()))) >= wire.MainPlaces { // so one that seemed to be changing slots has none
 		moving := slices.DeleteFunc(all, func(o *peers.Peer) bool { return !o.Unseated })
 		e.depart(now, slices.MinFunc(moving, func(a, b *peers.Peer) int {
 			return cmp.Compare(bit(e.members.Noted(a.Account)), bit(e.members.Noted(b.Account)))

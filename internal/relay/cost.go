@@ -88,9 +88,6 @@ var (
 	floorFlow = flow{130, Traffic{120, 1000 * leastKbps}}
 )
 
-// picturePlaces is how many of a call's slots may send a picture. Any others send only sound.
-const picturePlaces = 4
-
 // A bill is what some calls cost at full rate, and under the lowest ceiling. For parties that obey none, the two are the same.
 type bill struct{ full, least Cost }
 
@@ -143,7 +140,7 @@ func (s *seat) cast() (c cast) {
 }
 
 func (c cast) with(slot wire.Slot, at Peer, obeys bool) cast {
-	c[slot] = member{true, max(c[slot].way, at.way()), obeys, slot >= picturePlaces}
+	c[slot] = member{true, max(c[slot].way, at.way()), obeys, slot.Extra()}
 	return c
 }
 

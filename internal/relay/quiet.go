@@ -60,7 +60,7 @@ func (p *probers) tick(now time.Duration) {
 	if p.awake(now); (now - p.swept).Abs() >= meet.QuietAfter {
 		p.swept = now
 		maps.DeleteFunc(p.bySeat, func(_ uint32, s [wire.Places]spell) bool {
-			return now-max(s[0].heard, s[1].heard, s[2].heard, s[3].heard) >= meet.QuietAfter
+			return !slices.ContainsFunc(s[:], func(s spell) bool { return now-s.heard < meet.QuietAfter })
 		})
 	}
 }

@@ -102,7 +102,7 @@ func (c *call) apart(now time.Duration, m *member) meet.Apart {
 }
 
 // hasNews reports whether another party's note is newer than the one seen.
-func (c *call) hasNews(m *member, seen [wire.Places]uint64) bool {
+func (c *call) hasNews(m *member, seen meet.BySlot[uint64]) bool {
 	return c.find(func(o *member) bool { return m.reads(o) && o.note.Version > seen[o.Slot] }) != nil
 }
 

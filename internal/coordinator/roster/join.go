@@ -64,8 +64,8 @@ func (c Call) slotFor(j *Join) (slot wire.Slot, free bool) {
 		return j.Shown.Slot, true
 	}
 	var oldest time.Duration
-	for i := range wire.Slot(wire.Places) {
-		at := (j.Prefer + i) % wire.Places
+	for i := range wire.Slot(wire.MainPlaces) {
+		at := (j.Prefer + i) % wire.MainPlaces
 		var since time.Duration
 		switch m := c.Slots[at]; {
 		case m.Present():

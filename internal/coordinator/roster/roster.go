@@ -313,7 +313,7 @@ func (s *State) keep(name string, c Call) {
 func (s *State) hear(call string, slots uint8) {
 	c, kept := s.calls[call]
 	for slot := range c.Heard {
-		if slots&(1<<slot) != 0 {
+		if stored := slot < wire.MainPlaces || c.Slots[slot] != nil; stored && slots&(1<<slot) != 0 {
 			c.Heard[slot] = uint32(s.Sweeps)
 		}
 	}

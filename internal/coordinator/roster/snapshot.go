@@ -55,8 +55,16 @@ type storedCall struct {
 	Visit   uint32
 	Counted time.Duration
 	Changed uint64
-	Heard   [wire.Places]uint32
-	Offered [wire.Places]bool
+	Heard   [wire.MainPlaces]uint32
+	Offered [wire.MainPlaces]bool
+	// Extra has the other places, apart, since gob refuses an array of another length.
+	Extra []storedExtra
+}
+
+type storedExtra struct {
+	Member  *Member
+	Heard   uint32
+	Offered bool
 }
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
@@ -125,8 +133,17 @@ func inChunks[V any](all map[string]V) iter.Seq[map[string]V] {
 }
 
 func store(name string, c Call) storedCall {
-	members := slices.DeleteFunc(c.Slots[:], func(m *Member) bool { return m == nil })
-	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed, c.Heard, c.Offered}
+	stored := storedCall{Name: name, Version: c.Version, Visit: c.Visit, Counted: c.Counted, Changed: c.Changed}
+	copy(stored.Heard[:], c.Heard[:])
+	copy(stored.Offered[:], c.Offered[:])
+	for slot, m := range c.Slots {
+		if m != nil && m.Slot.Extra() {
+			stored.Extra = append(stored.Extra, storedExtra{m, c.Heard[slot], c.Offered[slot]})
+		} else if m != nil {
+			stored.Members = append(stored.Members, m)
+		}
+	}
+	return stored
 }
 
 // Restore reads a snapshot.
@@ -158,9 +175,14 @@ func Restore(r io.Reader) (*State, error) {
 
 func (s *State) absorb(c chunk) {
 	for _, stored := range c.Calls {
-		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed, Heard: stored.Heard, Offered: stored.Offered}
+		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed}
+		copy(call.Heard[:], stored.Heard[:])
+		copy(call.Offered[:], stored.Offered[:])
 		for _, m := range stored.Members {
 			call.Slots[m.Slot] = m
+		}
+		for _, e := range stored.Extra {
+			call.Slots[e.Member.Slot], call.Heard[e.Member.Slot], call.Offered[e.Member.Slot] = e.Member, e.Heard, e.Offered
 		}
 		s.keep(stored.Name, call)
 	}

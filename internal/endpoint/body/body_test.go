@@ -44,7 +44,7 @@ func TestEveryBodyReadsBackAsWritten(t *testing.T) {
 		}
 	}
 	report, readReport := sampleReport(), Report{}
-	_, _, err := readReport.ParseFor(2, report.Append(new(Report).Append(AppendReports(nil, 0))))
+	_, _, err := readReport.ParseFor(2, 0, report.Append(new(Report).Append(AppendReports(nil, 0))))
 	same(readReport, report, err)
 
 	presence := samplePresence()
@@ -88,7 +88,7 @@ func FuzzParsers(f *testing.F) {
 		ParsePresence(b)
 		ParseGoodbye(b)
 		var r Report
-		if _, found, err := r.ParseFor(2, b); !found || err != nil {
+		if _, found, err := r.ParseFor(2, 0, b); !found || err != nil {
 			return
 		}
 		for _, l := range r.Legs {

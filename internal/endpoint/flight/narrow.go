@@ -134,11 +134,21 @@ func (p *Path) Sift(now Seconds) (narrow bool) {
 func (p *Path) Room() int {
 	switch {
 	case p.Fits > 0:
-		return int(p.Fits) - body.Overhead
+		return int(p.Fits) - body.Overhead - p.reserved
 	case p.sieve.wide:
-		return body.Max + body.Wider
+		return body.Max + body.Wider - p.reserved
 	}
-	return body.Max
+	return body.Max - p.reserved
+}
+
+// Reserve takes so many bytes from the Room of every path, for the tags of more receivers than body.Max allows for.
+func (l *Log) Reserve(bytes int) {
+	l.reserved = bytes
+	for i := range l.peers {
+		for _, p := range l.peers[i].paths {
+			p.reserved = bytes
+		}
+	}
 }
 
 // WideProbe is the padding that fills the largest body.

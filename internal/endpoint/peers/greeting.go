@@ -39,6 +39,9 @@ func (m *Members) SealPresence(now time.Duration, header []byte, counter uint32,
 		presence.Introduction = &body.Introduction{Certificate: m.place.nameless}
 	}
 	key, room := (*wire.Key)(nil), wire.BaseDatagram-wire.TagSize-len(packet)
+	if to.Slot.Extra() {
+		room -= wire.TrailerSize
+	}
 	if len(packet) > stepAt {
 		key = m.proofKey(to.Slot)
 	}

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -44,8 +45,9 @@ func (j *Jam) Echoed(now time.Duration, r *Run, in body.Presence, echo body.Echo
 
 // Unjammed leaves out the lanes that have had their trickle.
 func (m *Members) Unjammed(now time.Duration, t wire.Type, to wire.Mask) wire.Mask {
-	for lane := range wire.Lane(wire.Places * wire.LanesPerParty) {
-		if p := m.Slots[lane.Slot()]; to.Has(lane) && p.Accepted() && now < p.Run.Jam.Until {
+	for rest := to; rest != 0; rest &= rest - 1 {
+		lane := wire.Lane(bits.TrailingZeros32(uint32(rest)))
+		if p := m.Slots[lane.Slot()]; p.Accepted() && now < p.Run.Jam.Until {
 			if passed := &p.Run.Jam.passedAt[t-wire.Media][lane%wire.LanesPerParty]; now < *passed+p.Run.Jam.Every {
 				to &^= lane.Mask()
 			} else {

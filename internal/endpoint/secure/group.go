@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -8,19 +9,19 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A sender has one key for each set of two or three slots that it might address: four in all. It gives a
+// A sender has one key for each set of two or three main slots that it might address: four in all. It gives a
 // key to those in the set, even while the others are empty. So when a party joins, the rest already hold
 // the keys that include it, which have sealed nothing yet; and when it leaves, they hold those that do not.
+// Any other set is wide, and wide.go has its keys.
 
 // An Audience is a set of slots.
 type Audience uint8
 
 // AudienceOf returns the slots that own any of the lanes.
 func AudienceOf(lanes wire.Mask) (a Audience) {
-	for slot := range wire.Slot(wire.Places) {
-		if lanes&slot.Lanes() != 0 {
-			a |= 1 << slot
-		}
+	for lanes != 0 {
+		slot := wire.Lane(bits.TrailingZeros32(uint32(lanes))).Slot()
+		a, lanes = a|1<<slot, lanes&^slot.Lanes()
 	}
 	return a
 }
@@ -36,7 +37,8 @@ type Keys struct {
 	rand   *rand.Rand
 	own    wire.Slot
 	pairs  [wire.Places]*Pair
-	groups [1 << wire.Places]group
+	groups [1 << wire.MainPlaces]group
+	wide   map[Audience]*group
 }
 
 type group struct {
@@ -47,20 +49,23 @@ type group struct {
 // NewKeys draws the keys of the party in a slot.
 func NewKeys(source *rand.Rand, own wire.Slot) *Keys {
 	k := &Keys{rand: source, own: own}
-	k.renew(1<<wire.Places - 1)
+	k.renew(mainSlots)
 	return k
 }
 
 func (k *Keys) renew(touching Audience) {
 	for i := range k.groups {
-		if a := Audience(i); a.Size() > 1 && !a.Has(k.own) && a&touching != 0 {
+		if a := Audience(i); a.Size() > 1 && k.narrow(a) && a&touching != 0 {
 			k.groups[a] = group{key: draw(k.rand, wire.KeySize)}
 		}
 	}
 }
 
-// Admit takes the party in an empty slot. Send it For(slot).
-func (k *Keys) Admit(slot wire.Slot, p *Pair) { k.pairs[slot] = p }
+// Admit takes the party in an empty slot. Send it For(slot), and send everybody WideFor.
+func (k *Keys) Admit(slot wire.Slot, p *Pair) {
+	k.pairs[slot] = p
+	k.widen(slot)
+}
 
 // Expel replaces every key that the party in a slot was given, and reports whether there was one. Send the others For again.
 func (k *Keys) Expel(slot wire.Slot) bool {
@@ -69,6 +74,7 @@ func (k *Keys) Expel(slot wire.Slot) bool {
 	}
 	k.pairs[slot] = nil
 	k.renew(1 << slot)
+	maps.DeleteFunc(k.wide, func(a Audience, _ *group) bool { return a.Has(slot) })
 	return true
 }
 
@@ -98,7 +104,10 @@ func (k *Keys) Seal(packet, body []byte, to wire.Mask) []byte {
 	if a.Size() == 1 {
 		return k.pairs[bits.TrailingZeros8(uint8(a))].Out.Seal(packet, body)
 	}
-	g := &k.groups[a]
+	g := &k.groups[a&mainSlots]
+	if !k.narrow(a) {
+		g, packet = k.wide[a], append(packet, byte(a))
+	}
 	if g.sealer == nil {
 		var tags []wire.Key
 		for slot, p := range k.pairs {
@@ -121,9 +130,19 @@ type opener struct {
 	key   string
 }
 
-// Learn takes what the peer's For returned. Of the keys that these replace, it keeps one round, for packets on their way.
+// entrySize is that of an audience and its key.
+const entrySize = 1 + wire.KeySize
+
+func (p *Pair) groupOpener(own wire.Slot, a Audience, key []byte) *wire.GroupOpener {
+	return wire.NewGroupOpener(key, tagKey(p.tagsIn, key), (a & (1<<own - 1)).Size(), a.Size())
+}
+
+// Learn takes what the peer's For or WideFor returned. Of the keys that For's replace, it keeps one round, for packets on their way.
 func (p *Pair) Learn(own wire.Slot, b []byte) error {
-	const each, most = 1 + wire.KeySize, wire.Places - 1
+	if len(b) > 0 && b[0] == wideMark {
+		return p.learnWide(own, b[1:])
+	}
+	const each, most = entrySize, wire.MainPlaces - 1
 	if len(b)%each != 0 || len(b) > most*each {
 		return wire.ErrMalformed
 	}
@@ -135,8 +154,7 @@ func (p *Pair) Learn(own wire.Slot, b []byte) error {
 			return wire.ErrMalformed
 		}
 		if p.current = append(p.current, string(key)); !slices.ContainsFunc(p.openers, func(o opener) bool { return o.key == string(key) }) {
-			place := (a & (1<<own - 1)).Size()
-			p.openers = append(p.openers, opener{key: string(key), group: wire.NewGroupOpener(key, tagKey(p.tagsIn, key), place, a.Size())})
+			p.openers = append(p.openers, opener{key: string(key), group: p.groupOpener(own, a, key)})
 		}
 	}
 	return nil
@@ -144,6 +162,9 @@ func (p *Pair) Learn(own wire.Slot, b []byte) error {
 
 // Open appends to dst the body that is sealed in packet from offset on, and says whether it was for us alone.
 func (p *Pair) Open(dst, packet []byte, offset int) (body []byte, alone bool, err error) {
+	if body, ok := p.openWide(dst, packet, offset); ok {
+		return body, false, nil
+	}
 	for i, o := range p.openers {
 		if alone = o.pair != nil; alone {
 			body, err = o.pair.Open(dst, packet, offset)

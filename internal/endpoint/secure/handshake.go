@@ -139,6 +139,7 @@ type Pair struct {
 	openers []opener
 	// current are the group keys that it gave us last.
 	current []string
+	wide    map[Audience]*wideOpener
 }
 
 func newPair(out, in *noise.CipherState, key []byte) *Pair {

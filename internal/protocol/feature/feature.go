@@ -21,6 +21,8 @@ const (
 	Legs
 	// Blur has a sender tell each receiver the seconds in which it blurred the picture. An older receiver ignores that.
 	Blur
+	// ExtraPlaces lets a call have four more parties, who send no picture. A party that offers it can be told of them, and a relay can seat them.
+	ExtraPlaces
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -33,7 +35,7 @@ const Default Set = 0
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
 const Live = Blur
 
-var names = []string{"ceilings", "sound-mark", "legs", "blur"}
+var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }

@@ -15,7 +15,7 @@ import (
 const (
 	// groupTagSize makes two tags no longer than one TagSize. A forgery is one chance in 2^48, and can be tried only on the wire.
 	groupTagSize = 6
-	// MostTags is the most that any packet's tags take.
+	// MostTags is the most that a packet's tags take among the main places.
 	MostTags = (MainPlaces - 1) * groupTagSize
 )
 
@@ -56,7 +56,7 @@ func NewGroupSealer(key []byte, tags []Key) *GroupSealer {
 	return &GroupSealer{groupCipher{block: must(aes.NewCipher(key))}, tags}
 }
 
-// Seal appends the sealed body to packet, which holds a header.
+// Seal appends the sealed body to packet, which holds a header and perhaps a prefix.
 func (s *GroupSealer) Seal(packet, body []byte) []byte {
 	packet = s.crypt(packet, packet, body)
 	s.gather(packet)

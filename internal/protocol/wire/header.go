@@ -26,8 +26,8 @@ const (
 // Limits of a call.
 const (
 	// Places is how many slots there are. Size by it whatever is kept for each sender or receiver.
-	Places = MainPlaces
-	// MainPlaces are the first slots, whose parties may send pictures. Benches and simulations fill only these.
+	Places = 2 * MainPlaces
+	// MainPlaces are the first slots, whose parties may send pictures. The rest are extra: see wide.go.
 	MainPlaces    = 4
 	LanesPerParty = 4
 )
@@ -74,7 +74,7 @@ func (l Lane) Slot() Slot { return Slot(l / LanesPerParty) }
 func (l Lane) Mask() Mask { return 1 << l }
 
 // A Mask is a set of lanes.
-type Mask uint16
+type Mask uint32
 
 // Has reports whether l is in the set.
 func (m Mask) Has(l Lane) bool { return m&l.Mask() != 0 }
@@ -109,7 +109,7 @@ const macOffset = 12
 // ErrMalformed is returned for bytes that are not a packet of this version.
 var ErrMalformed = errors.New("malformed packet")
 
-// Append appends the header, with an empty MAC.
+// Append appends the header, with an empty MAC. Of To it has only the main places: see Widen.
 func (h Header) Append(b []byte) []byte {
 	b = append(b, byte(h.Type), byte(h.From)|bit(h.SoundAlone)*soundBit)
 	b = binary.BigEndian.AppendUint16(b, uint16(h.To))
@@ -126,14 +126,23 @@ func ParseHeader(b []byte) (Header, error) {
 	if len(b) < HeaderSize || Type(b[0])&0xe0 != Version {
 		return Header{}, ErrMalformed
 	}
-	from, soundAlone := b[1]&^soundBit, b[1]&soundBit != 0
+	from, soundAlone := b[1]&^(soundBit|wideBit), b[1]&soundBit != 0
 	if from >= Places*LanesPerParty || soundAlone && Type(b[0]) != Media {
 		return Header{}, ErrMalformed
+	}
+	to := Mask(binary.BigEndian.Uint16(b[2:]))
+	if b[1]&wideBit != 0 {
+		if !Type(b[0]).Sealed() || len(b) < HeaderSize+TagSize+TrailerSize {
+			return Header{}, ErrMalformed
+		}
+		to |= extraLanes(binary.BigEndian.Uint16(b[len(b)-TrailerSize:]))
+	} else if from >= mainLanes && !Type(b[0]).Sealed() {
+		to <<= mainLanes
 	}
 	return Header{
 		Type:    Type(b[0]),
 		From:    Lane(from),
-		To:      Mask(binary.BigEndian.Uint16(b[2:])),
+		To:      to,
 		Seat:    binary.BigEndian.Uint32(b[4:]),
 		Counter: binary.BigEndian.Uint32(b[8:]),
 
