@@ -14,6 +14,8 @@ struct header {
 
 // This bit of from marks Media that holds only sound.
 #define SOUND_ALONE 0x40
+// EXTRA are the bits of a packet that is from an extra place, or for one.
+#define EXTRA 0x30
 
 #define UDP4 (sizeof(struct ethhdr) + sizeof(struct iphdr))
 #define UDP6 (sizeof(struct ethhdr) + sizeof(struct ipv6hdr))
