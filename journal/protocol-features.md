@@ -34,6 +34,7 @@ A party offers its set after its Join, and the relay's Admit has those that both
 | **Legs** | Types `0x9c` and `0x9d`: a request that needs a pass and no seat, and its reply. | An older relay drops them, and is measured by Probes alone. |
 | **Eight places** | A fifth bit of lane in `from`. Bit `0x20` says that two more bytes of `to` end the packet, and the relay takes them off. Places 4 to 7 send no picture, and the token names their kind. A Hello offers the feature, and its arrays stay at four until a call uses more. | Calls of four or fewer never use it. The registrar gives no place over 3 while a party without the feature is in the call, nor any place to such a party while one over 3 is held, and says why. A relay without it is left off such a call's list. |
 | **Removals without a handshake** | A proof follows a Notice. | The party says Hello, as before. |
+| **Calm calls** | Types `0x9e` and `0x9f`: a request for a slice of a signed digest, and its reply. A Hello offers `calm`, and its Welcome has the terms. A bulletin brings the digest, and a relay's report the signs of life. | With no terms, or no relay that offers it, the party watches and checks in as before. An older leader calls the roll every ten minutes, and the party answers. |
 | **Cells** | None for parties and relays: any coordinator answers for any call. A Welcome may name the cell's members, and a Notice that a relay is cut off speaks of the call's own cell. | All coordinators are upgraded before a map is added. |
 | **Direct paths** | A claim in the token, and so in the certificate's profile. | A page never goes direct, as before. A native party that cannot obey a ban is refused. |
 

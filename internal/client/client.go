@@ -183,6 +183,10 @@ type Bulletin struct {
 	Void     []meet.Notification `json:"void,omitempty"`
 	Removals meet.Cursor         `json:"removals"`
 	More     bool                `json:"more,omitempty"`
+	// Cell is the coordinator's own. Cell 0 has no name here.
+	Cell string `json:"cell,omitempty"`
+	// Digest, for a relay that offers feature.Calm, is package digest's.
+	Digest []byte `json:"digest,omitempty"`
 	// Census asks for the next Publication's Seats, at once.
 	Census bool `json:"census,omitempty"`
 }
@@ -197,6 +201,8 @@ type Publication struct {
 	Knock bool `json:"knock,omitempty"`
 	// Seats, if they were asked for, are all that it has lately heard.
 	Seats *[]uint32 `json:"seats,omitempty"`
+	// Signs are the new signs of life from that cell's parties.
+	Signs []byte `json:"signs,omitempty"`
 	// Troubles are what an operator must mend there, though it carries on.
 	Troubles []string `json:"troubles,omitempty"`
 }

@@ -18,6 +18,9 @@ import (
 // afterICMP keeps a socket that fails at once from spinning us.
 const afterICMP = 20 * time.Millisecond
 
+// whileCalm is how often a party that has no need of its watch looks whether that is still so.
+const whileCalm = 500 * time.Millisecond
+
 // noticeUnwatched follows each answer or failure.
 func (d *Driver) noticeUnwatched() {
 	for index, l := range d.meeting.unwatched {
@@ -65,9 +68,11 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn, index int) {
 				return
 			}
 			d.mu.Lock()
-			key := d.meeting.watchKey
+			key, calm := d.meeting.watchKey, d.greeter.Calm()
 			d.mu.Unlock()
-			if conn.Write(watch.Next(now, random, key)); watch.Silent() {
+			if calm {
+				watch.Due = now + whileCalm
+			} else if conn.Write(watch.Next(now, random, key)); watch.Silent() {
 				d.watched(index, false)
 			}
 		}

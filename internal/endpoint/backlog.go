@@ -44,7 +44,7 @@ func (e *Endpoint) holds(now time.Duration, d wire.Datagram) bool {
 	if b == nil || now >= b.Until {
 		return false
 	}
-	if now < b.passedAt[d.Addr]+b.Every {
+	if wire.Type(d.Data[0]) == wire.TypeDigestAsk || now < b.passedAt[d.Addr]+b.Every { // the first would take the probes' turns
 		return true
 	}
 	b.passedAt[d.Addr] = now

@@ -23,6 +23,16 @@ func (c *Cell) CutOff() <-chan struct{} {
 	return nil
 }
 
+// IsCutOff reports whether CutOff is closed.
+func (c *Cell) IsCutOff() bool {
+	select {
+	case <-c.CutOff():
+		return true
+	default:
+		return false
+	}
+}
+
 // noticeCutOff closes CutOff, and opens it anew.
 func (c *Cell) noticeCutOff(ctx context.Context) {
 	for ledAt, was := time.Now(), false; wait.For(ctx, lookForLeader); {

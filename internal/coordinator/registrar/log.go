@@ -39,7 +39,7 @@ func (d *Registrar) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 	changes := d.roster.Apply(date, e)
 	news := now-date < oldNews
 	if e.Keys != nil && news && d.lostKey(was) {
-		a.Everyone, a.Revoked = true, d.notifyAll()
+		a.Everyone, a.Revoked = true, d.notifyAll(now)
 	}
 	for _, change := range changes {
 		if d.judge != nil {
@@ -82,6 +82,9 @@ func (d *Registrar) Restore(now time.Duration, s *roster.State) {
 		d.answer(now, c)
 		c.takeWoken()
 	}
+	if d.config.ProvesRemovals {
+		d.announceMissed(now)
+	}
 }
 
 // Lead says in which term this coordinator leads, or 0 if it does not. It must have applied all that was committed before then.
@@ -91,6 +94,7 @@ func (d *Registrar) Lead(now time.Duration, term uint64) {
 	}
 	if d.term, d.judge = term, nil; term != 0 {
 		d.judge = roster.NewJudge(now, d.roster, d.config.Coordinators)
+		d.judge.LastSign = d.lastSign
 	}
 }
 
@@ -125,7 +129,7 @@ func (d *Registrar) Tick(now, earliest time.Duration) (proposals, verdicts []ros
 // Testify returns what to tell the leader's Hear, every roster.TellEvery and even if there is no leader.
 func (d *Registrar) Testify(now time.Duration) roster.Testimony {
 	t := d.witness.Testify(now)
-	t.Relays = d.relays.sum(now)
+	t.Relays, d.calm.asked = d.relays.sum(now), now
 	t.Census, t.Complete = len(d.relays.census.relays), d.relays.expects && d.Counting(now) == nil
 	return t
 }
@@ -135,7 +139,9 @@ func (d *Registrar) Hear(now time.Duration, t roster.Testimony) (roster.Receipt,
 	if d.judge == nil {
 		return roster.Receipt{}, false
 	}
-	return d.judge.Hear(now, t), true
+	r := d.judge.Hear(now, t)
+	r.Clock, r.Applied = now+d.calm.ahead, d.roster.Date()
+	return r, true
 }
 
 // Unled reports that no leader has lately answered this registrar.
@@ -149,6 +155,7 @@ func (d *Registrar) Receive(now time.Duration, r roster.Receipt) {
 		}
 	}
 	d.witness.Take(now, r)
+	d.keepUp(now, r)
 	d.relays.census.complete = d.relays.census.complete || r.Complete
 	d.relays.census.most, d.led = r.Census, now
 }

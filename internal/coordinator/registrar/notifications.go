@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/digest"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 )
@@ -49,6 +50,8 @@ type notified struct {
 	id          uint32
 	seats       []uint32
 	from, until time.Duration
+	// version, unless it is 0, is the call's that digests list: no relay must be able to hide this.
+	version time.Duration
 	// For a removal, void are the tokens and awaited the stays that have yet to answer.
 	void    []ticket.Token
 	awaited []roster.Stay
@@ -133,6 +136,9 @@ func (d *Registrar) notify(now time.Duration, call string, id uint32, lasts time
 	slices.Sort(seats)
 	if s.id = d.notificationID(key, id); lasts == notesFor {
 		s.id = s.id<<8 | meet.Routine
+	}
+	if lasts >= unseatedFor {
+		s.version = d.knows(call)
 	}
 	s.seats, s.from, s.until = slices.Compact(seats), now, now+lasts
 	return s
@@ -231,9 +237,9 @@ func (k *notifications) answered(now time.Duration, call string, stay roster.Sta
 }
 
 // notifyAll is for a key that has been taken out. The calls that had its parties come first, and it returns their notifications for the watches.
-func (d *Registrar) notifyAll() (urgent []meet.Notification) {
+func (d *Registrar) notifyAll(now time.Duration) (urgent []meet.Notification) {
 	k := &d.notifications
-	k.untold = nil
+	k.untold, d.calm.robbed, d.calm.robbedUntil = nil, nil, now+removalNotificationFor
 	var robbed []string
 	for name, c := range d.roster.Calls() {
 		if slices.ContainsFunc(c.Slots[:], func(m *roster.Member) bool { return m != nil && m.Left == roster.Revoked }) {
@@ -247,7 +253,9 @@ func (d *Registrar) notifyAll() (urgent []meet.Notification) {
 	k.untold = slices.Concat(robbed, k.untold)
 	for _, name := range robbed {
 		c := d.roster.Call(name)
-		urgent = append(urgent, meet.Notification{Seat: visit{name, c.Visit}.seat(d.config.Secret), ID: d.notificationID(notification{name, keysFor}, uint32(c.Version))})
+		seat := visit{name, c.Visit}.seat(d.config.Secret)
+		d.calm.robbed = append(d.calm.robbed, digest.Entry{Seat: seat, Version: int64(c.Version)})
+		urgent = append(urgent, meet.Notification{Seat: seat, ID: d.notificationID(notification{name, keysFor}, uint32(c.Version))})
 	}
 	return urgent
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/relays"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -48,6 +49,8 @@ var (
 type Config struct {
 	// ID is which of how many Coordinators it is.
 	ID, Coordinators int
+	// Cell is the name that its tickets show to relays. Cell 0 has none.
+	Cell string
 	// Roster, if set, is the copy to start from.
 	Roster *roster.State
 	// Secret is held by coordinators alone. Seats, places and the key that signs certificates derive from it.
@@ -108,6 +111,7 @@ type Registrar struct {
 	witness       roster.Witness
 	notifications notifications
 	relays        relayWord
+	calm          calm
 	// asking are those who wait for the log, oldest first.
 	asking []*asker
 	// judge is set while this coordinator leads, in term.
@@ -133,6 +137,7 @@ func New(c Config) *Registrar {
 		roster:        cmp.Or(c.Roster, roster.New()),
 		witness:       roster.Witness{ID: c.ID},
 		notifications: notifications{all: map[notification]*notified{}},
+		calm:          calm{revoked: map[string]bool{}},
 		relays:        relayWord{reported: map[string]time.Duration{}, hushes: map[uint32]*hush{}, census: newCensus(c.Started)},
 	}
 }
@@ -155,6 +160,7 @@ func (d *Registrar) Revoke(now time.Duration, id string) {
 	if slices.ContainsFunc(d.config.Relays.Entries(now), func(e table.Entry) bool { return e.ID == id }) {
 		d.notifications.revoked = append(d.notifications.revoked, revocation{id, now + removalNotificationFor})
 	}
+	d.calm.revoked[id] = true
 	d.Unlist(id)
 }
 
@@ -346,6 +352,9 @@ func (d *Registrar) Welcome(now time.Duration, who Caller, h meet.Hello) meet.We
 	w.Apart, w.Unheard = c.apart(now, m), c.unheard(m)
 	w.Earlier, w.Over = d.others(c, m)
 	w.Returned = d.returned(c, m)
+	if h.Features.Has(feature.Calm) && m.left == 0 {
+		w.Calm = d.calmFor(now, who, h)
+	}
 	if !d.Unled(now) { // or they may have come back long ago
 		w.Placeless, w.Forgotten = d.placeless(who.Call, h)
 	}

@@ -55,6 +55,9 @@ type lifeKey struct {
 
 // A Judge is the leader's memory, for one term.
 type Judge struct {
+	// LastSign, if set, returns when a relay last brought a sign of life from a stay that does not check in, or 0.
+	LastSign func(call string, stay Stay) time.Duration
+
 	state *State
 	// began is when the term did, after so many sweeps.
 	began  time.Duration
@@ -262,7 +265,17 @@ func (j *Judge) judgeKeys(now time.Duration) []Entry {
 func (j *Judge) crashed(now time.Duration, call string, m *Member) bool {
 	l := cmp.Or(j.lives[lifeKey{call, m.Stay()}], new(life))
 	silent := j.sweeps - min(uint64(j.state.Call(call).Heard[m.Slot])+1, j.sweeps) // whole sweeps, under earlier leaders
-	return now-max(l.spoke, l.seen, l.joined, j.began-time.Duration(silent)*SweepEvery) >= crashedAfter
+	if now-max(l.spoke, l.seen, l.joined, j.began-time.Duration(silent)*SweepEvery) < crashedAfter {
+		return false
+	} else if j.LastSign == nil {
+		return true
+	}
+	sign := j.LastSign(call, m.Stay())
+	if sign == 0 || now-sign >= crashedAfter {
+		return true
+	}
+	j.lifeOf(call, m.Stay()).seen = sign
+	return false
 }
 
 // suspect calls the roll where a party may have crashed.

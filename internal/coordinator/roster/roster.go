@@ -252,6 +252,9 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 	return s.changes
 }
 
+// Date is that of the last entry.
+func (s *State) Date() time.Duration { return s.date }
+
 // Recovering reports whether some parties may have places that the roster has lost, and have yet to show them.
 func (s *State) Recovering() bool { return s.Sweeps < s.DoubtUntil }
 

@@ -55,6 +55,9 @@ type Receipt struct {
 	// Census and Complete are the most that any coordinator has testified to.
 	Census   int  `json:"census,omitempty"`
 	Complete bool `json:"complete,omitempty"`
+	// Clock is the one that digests are dated by, and Applied is the date of the leader's last entry.
+	Clock   time.Duration `json:"clock,omitempty"`
+	Applied time.Duration `json:"applied,omitempty"`
 }
 
 // A Witness keeps what one coordinator hears until the leader has it.

@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/secure"
 	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/endpoint/trust"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -34,6 +35,7 @@ type Config struct {
 	Device, Secret      []byte
 	ReceiveOnly, Leaps  bool
 	Rand                *rand.Rand
+	Features            feature.Set
 	// Events takes times that count from dialling.
 	Events event.Sink
 	// Drops counts the packets that were dropped, by reason.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/secure"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -55,6 +56,7 @@ func (m *Members) Hello() meet.Hello {
 		Leaving: m.owner.Progress().HungUp, Left: m.owner.Progress().Reported, Timed: m.c.Leaps,
 		Note: note, Seen: m.notes.seen, Removals: m.trust.Sums(), Wait: (wait || listens) && !over,
 		Broadcast: m.CheckIns.Broadcast, WaitAtAll: listens,
+		Features: m.c.Features & feature.Calm, Calm: m.CheckIns.Calm(m.owner.Progress().Polled), Excuse: m.CheckIns.Excuse(),
 	}
 	for slot, p := range m.Slots {
 		if p != nil && p.Holder != 0 {
@@ -135,6 +137,7 @@ func (m *Members) Welcome(now time.Duration, w meet.Welcome) {
 	w.Notes = m.takeNotes(now, w.Notes)
 	m.takeList(now, w)
 	m.trust.List(now, w)
+	m.CheckIns.Welcomed(now, w)
 	m.router.Welcome(now+m.dialled, w)
 }
 

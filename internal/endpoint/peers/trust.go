@@ -62,11 +62,12 @@ func (m *Members) mistrust(now time.Duration, b meet.Certificate) {
 }
 
 // TakeProof takes the removals that follow a Notice, as it would a Welcome's. The Hello that the Notice draws may wait for a long time.
-func (m *Members) TakeProof(now time.Duration, notice []byte) {
+func (m *Members) TakeProof(now time.Duration, notice []byte) (proved bool) {
 	if m.owner.Progress().Left {
-		return
+		return false
 	}
-	for _, r := range meet.ReadProof(m.place.removalKey, notice) {
+	all := meet.ReadProof(m.place.removalKey, notice)
+	for _, r := range all {
 		if why := r.Refusal(m.place.own); why != "" {
 			m.refuse(now, why)
 			continue
@@ -82,6 +83,7 @@ func (m *Members) TakeProof(now time.Duration, notice []byte) {
 		}
 		m.takeRemovals(now, []meet.Removal{r.Removal(known)})
 	}
+	return len(all) > 0
 }
 
 func (m *Members) takeRemovals(now time.Duration, all []meet.Removal) {

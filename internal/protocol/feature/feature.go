@@ -23,6 +23,8 @@ const (
 	Blur
 	// ExtraPlaces lets a call have four more parties, who send no picture. A party that offers it can be told of them, and a relay can seat them.
 	ExtraPlaces
+	// Calm lets a party do without watches and check-ins, while relays bring it the coordinators' signed digests of removals.
+	Calm
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -31,11 +33,14 @@ const (
 // ends are whole and measured: add it here then. Until then, --features turns it on for a trial. See journal/protocol-features.md.
 const Default Set = 0
 
+// Calm takes a call's watches and check-ins from the coordinators. Relays and coordinators always offer it, and a party's offer is the switch.
+// It is off until its requests, about one a second, have been run through the population's bad links: add it to Live then. See journal/calm-calls.md.
+
 // Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
 const Live = Blur
 
-var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places"}
+var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }

@@ -66,7 +66,7 @@ func (s *Server) publishTo(ctx context.Context, addr string) {
 	c := client.ForNode(identity, nil)
 	defer func() { s.takeLeave(c, addr); c.End() }()
 	const complainAfter = 5
-	failures, told, fits := 0, new(client.Bulletin), true
+	failures, told, fits := 0, new(exchange), true
 	for {
 		if renewed := s.identity.Load(); renewed.Expires().Sub(identity.Expires()) > auth.IdentityLife/2 {
 			c.End()
@@ -95,12 +95,19 @@ func (s *Server) publishTo(ctx context.Context, addr string) {
 	}
 }
 
+// An exchange is a coordinator's last bulletin, and how many signs of life it has had.
+type exchange struct {
+	client.Bulletin
+	signs uint64
+}
+
 // publishOnce replaces the coordinator's last bulletin with its next. One that does not fit is offered no seats, or it would send parties here that could not play.
-func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin, fits bool) error {
+func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *exchange, fits bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
 	said := client.Publication{Entry: s.entry(), Knock: true, Troubles: s.troubles.list(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
-	if last.Census {
+	var signs uint64
+	if said.Signs, signs = s.relay.Signs(last.Cell, last.signs); last.Census {
 		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
 	}
 	if !fits {
@@ -111,10 +118,11 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 		return err
 	}
 	now := s.clock.now()
-	*last = bulletin
+	*last = exchange{bulletin, signs}
 	s.relay.Learn(now, bulletin.Relays)
 	s.relay.Notify(now, bulletin.Notified, s.plane.Send)
 	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is notified before it is unseated
+	s.relay.TakeDigest(now, bulletin.Cell, bulletin.Digest)
 	s.listed.Store(int64(now))
 	return nil
 }
