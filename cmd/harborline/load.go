@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/endpoint/send"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/fleet"
 	"github.com/harborline/harborline/internal/proving/load"
@@ -73,7 +74,7 @@ func (f *runFlags) progress(cmd *cobra.Command, start time.Time, log *record.Log
 	return func(p record.Pulse) {
 		if log.Write(record.TrueTime(time.Now()), p); !f.quiet {
 			fmt.Fprintf(cmd.OutOrStdout(), "%4.0f s: %d calls up; %d dialled, %d hellos, %d reports, %d packets to relays, %d back, %d bundles, %d lost; %.2f cores, machine %d%%; behind %d ms; failed so far %v\n",
-				time.Since(start).Seconds(), p.Calls, p.Dialled, p.Hellos, p.Acked, p.ToRelays, p.FromRelays, p.Bundles, p.LostBundles, p.Cores, p.BusyPct, p.BehindMs, p.Failures)
+				time.Since(start).Seconds(), p.Calls, p.Dialled, p.Hellos, p.Acked, p.ToRelays, p.FromRelays, p.Bundles, p.LostBundles, p.Cores, p.Machine.BusyPct(), p.BehindMs, p.Failures)
 		}
 	}
 }
@@ -122,9 +123,9 @@ and run "harborline check" on it. scripts/fleet does all that, with the commands
 	flags.StringVar(&f.part, "part", "0/1", "play only share `I/N` of them, from 0")
 	flags.IntVar(&f.Whole, "whole", 0, "how many calls, over all regions and parts, are whole endpoints")
 	flags.DurationVar(&f.Slack, "slack", 0, "by how much a fault may miss its time; if set, failover counts as the longest gap")
-	// This takes most of the packets off the network between machines. It is off because the relays then need a shim; give it when that network is
+	// This takes most of the packets off the network between machines. It is off because the relays then need --in-scenario; give it when that network is
 	// the limit. See journal/bundles.md.
-	flags.Uint16Var(&f.ShimPort, "shim-port", 0, "send bundles to this `port` of each relay's machine, in place of packets to the relay")
+	flags.BoolVar(&f.Bundles, "bundles", false, "send each relay bundles of packets, 1,000 above its port")
 	// Without this a thin call noticed a lost relay half a second later than a real one. It is off because it takes more CPU; give it when failovers
 	// are timed. See journal/lab-agreement.md.
 	flags.Float64Var(&f.Paced, "full-pace", 0, "have this `share` of the thin calls beat as often as real media, so that they notice as soon")
@@ -133,10 +134,13 @@ and run "harborline check" on it. scripts/fleet does all that, with the commands
 	// journal/fleet-real.md does. The gain was not measured.
 	flags.BoolVar(&f.NoFinalReports, "no-final-reports", false, "submit no reports for the calls that are still up at the end")
 	flags.StringVar(&f.Prefix, "prefix", "", "start each call's name with this, to run again on the same cluster")
+	flags.Float64Var(&f.Pages, "pages", 0, "the `share` of parties that call the coordinators as pages do")
+	flags.StringSliceVar(&f.Web, "web", nil, "each coordinator's `host:port` for those; its certificate is not checked")
+	featuresFlag(flags, &f.Features)
 	controllerFlag(flags, &f.controller)
 	flags.BoolVar(&f.conclude, "conclude", false, "play nothing: write run.jsonl from the scenario, and store.jsonl from the coordinators")
 	cmd.MarkFlagRequired("url")
-	cmd.AddCommand(loadShimCommand(), loadCollectCommand(), loadJudgeCommand())
+	cmd.AddCommand(loadWatchCommand(), loadCollectCommand(), loadJudgeCommand())
 	root.AddCommand(cmd)
 }
 
@@ -160,12 +164,16 @@ func (f *loadFlags) complete(cmd *cobra.Command, path string) error {
 		return fmt.Errorf("%s has no region %q", path, f.Region)
 	case f.Ramp < 0 || f.Slack < 0 || f.Whole < 0:
 		return errors.New("--ramp, --slack and --whole cannot be negative")
+	case f.Pages > 0 && len(f.Web) != len(f.Coordinators):
+		return errors.New("--pages needs --web, with one address for each coordinator in --url")
 	case f.conclude && f.startMicros == 0:
 		return errors.New("--conclude needs the run's --start-us")
 	case !f.conclude && f.Start.Before(soonest):
 		return fmt.Errorf("--start-us is %v too soon for a --ramp of %v", soonest.Sub(f.Start).Round(time.Millisecond), f.Ramp)
 	}
-	f.Scenario = s
+	if f.Scenario = s; slices.ContainsFunc(s.AllRelays(), func(r scenario.Relay) bool { return r.Squeezed > r.Capacity }) {
+		f.Features |= feature.Ceilings | feature.SoundMark
+	}
 	f.Keys, err = auth.Load(f.keys, auth.Coordinator)
 	return err
 }
@@ -176,7 +184,7 @@ func (f *loadFlags) play(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	pulses, err := record.Append(f.out, "pulse-"+name)
+	pulses, err := record.Append(f.out, load.PulseFile+name)
 	if err != nil {
 		return err
 	}
@@ -184,7 +192,7 @@ func (f *loadFlags) play(cmd *cobra.Command) error {
 	if f.Progress = f.progress(cmd, f.Start, pulses); !f.quiet {
 		fmt.Fprintf(cmd.OutOrStdout(), "0 s is at --start-us %d\n", f.Start.UnixMicro())
 	}
-	if calls := f.Scenario.Fleet.Calls / f.Parts; f.ShimPort != 0 {
+	if calls := f.Scenario.Fleet.Calls / f.Parts; f.Bundles {
 		// The collector runs only when this heap is full, and so gives none of it back.
 		heap := 256<<20 + 2*calls*callMemory + f.Whole/f.Parts*wholeMemory
 		debug.SetGCPercent(-1)

@@ -1,12 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,41 +17,58 @@ import (
 	"github.com/harborline/harborline/internal/proving/load"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/throng"
+	"github.com/harborline/harborline/internal/relay/server"
 )
 
-func loadShimCommand() *cobra.Command {
+// inScenario gives the relay the flags by which it plays its part in a fleet scenario.
+func inScenario(cmd *cobra.Command, config *server.Config) {
 	var f runFlags
-	var listen netip.AddrPort
-	var ports map[string]int
-	cmd := &cobra.Command{
-		Use:   "shim SCENARIO --relays ID=PORT,... --start-us T --out DIR",
-		Short: "Take bundles apart for this machine's relays, behind the scenario's distances and faults",
-		Args:  cobra.ExactArgs(1),
+	flags := cmd.Flags()
+	path := flags.String("in-scenario", "", "be the relay --id of this fleet scenario's `file`, and take bundles behind its distances and faults; needs --records")
+	flags.Int64Var(&f.startMicros, "start-us", 0, "the scenario's 0 s, in Unix microseconds")
+	f.addScenario(flags)
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *path == "" {
+			return run(cmd, args)
+		}
+		s, err := f.scenario(cmd, *path)
+		if f.out, _ = flags.GetString("records"); err != nil || f.out == "" || f.startMicros == 0 {
+			return cmp.Or(err, errors.New("--in-scenario needs --records and --start-us"))
+		}
+		pulses, err := record.Append(f.out, load.PulseFile+config.Relay.ID)
+		if err != nil {
+			return err
+		}
+		defer pulses.Close()
+		start := time.UnixMicro(f.startMicros)
+		card, err := load.NewCard(s, start, config.Relay.ID, config.Listen, f.progress(cmd, start, pulses))
+		if err != nil {
+			return err
+		}
+		config.Path, config.Beside, config.Relay.Region, config.Relay.Squeezed = server.Plain, card.Beside, card.Region, card.Squeezed
+		return cmp.Or(flags.Set("capacity", strconv.Itoa(card.Capacity)), run(cmd, args))
+	}
+}
+
+func loadWatchCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "watch PID NAME DIR",
+		Short: "Record each second where the time of a coordinator and its machine goes",
+		Args:  cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := f.scenario(cmd, args[0])
+			pid, err := strconv.Atoi(args[0])
+			if err != nil {
+				return fmt.Errorf("%q is not a process's id", args[0])
+			}
+			pulses, err := record.Append(args[2], load.PulseFile+args[1])
 			if err != nil {
 				return err
 			}
-			start := time.UnixMicro(f.startMicros)
-			shim, err := load.NewShim(s, start, listen, ports)
-			if err != nil {
-				return err
-			}
-			log, err := record.Append(f.out, "shim-"+listen.Addr().String())
-			if err != nil {
-				return err
-			}
-			load.RunShim(cmd.Context(), shim, f.progress(cmd, start, log))
-			return log.Close()
+			load.Watch(cmd.Context(), pid, record.Coordinator, func(p record.Pulse) { pulses.Write(record.TrueTime(time.Now()), p) })
+			return pulses.Close()
 		},
 	}
-	f.addScenario(cmd.Flags())
-	f.addRun(cmd)
-	cmd.Flags().TextVar(&listen, "listen", netip.MustParseAddrPort("127.0.0.1:7499"), "the `ip:port` for bundles, at the address that the relays advertise")
-	cmd.Flags().StringToIntVar(&ports, "relays", nil, "each relay's id, and its port at 127.0.0.1")
-	cmd.MarkFlagRequired("relays")
-	cmd.MarkFlagRequired("start-us")
-	return cmd
 }
 
 func loadCollectCommand() *cobra.Command {

@@ -16,7 +16,7 @@ var (
 
 func main() {
 	root.AddCommand(bench)
-	root.AddCommand(cluster.Commands(recordSeats)...)
+	root.AddCommand(cluster.Commands(forTests)...)
 	cli.Main(root,
 		cli.Chapter{Title: "Try it on this machine:", Commands: []string{"demo", "up"}},
 		cli.Chapter{Title: "Make calls:", Commands: []string{"call", "doctor", "gateway", "mix", "record", "token", "web"}},

@@ -10,7 +10,13 @@ import (
 	"github.com/harborline/harborline/internal/relay/server"
 )
 
-// recordSeats gives the relay --records, which is for the checker, and so is not in harborlined.
+// forTests gives the relay the flags that are not in harborlined.
+func forTests(cmd *cobra.Command, config *server.Config) {
+	recordSeats(cmd, config)
+	inScenario(cmd, config)
+}
+
+// recordSeats gives the relay --records, which is for the checker.
 func recordSeats(cmd *cobra.Command, config *server.Config) {
 	dir := cmd.Flags().String("records", "", "append admissions to relay-ID.jsonl in this `folder`")
 	run := cmd.RunE

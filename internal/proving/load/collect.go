@@ -71,23 +71,28 @@ func Collector(dir string, webhooks *throng.Receiver) http.Handler {
 	return mux
 }
 
-func (j *judge) webhooks(dir string) error {
-	var heard []throng.Heard
-	if err := readJSON(filepath.Join(dir, heardFile), &heard); err != nil {
-		return err
-	}
+// readStays sums up every generator's.
+func readStays(dir string) (Stays, error) {
 	all := Stays{Failures: map[string]int{}}
 	paths, _ := filepath.Glob(filepath.Join(dir, staysPrefix+"*.json"))
 	for _, path := range paths {
 		var s Stays
 		if err := readJSON(path, &s); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return all, fmt.Errorf("%s: %w", path, err)
 		}
 		all.Outcomes, all.Deleted = append(all.Outcomes, s.Outcomes...), all.Deleted+s.Deleted
 		all.Connections, all.Hellos, all.Watches = all.Connections+s.Connections, all.Hellos+s.Hellos, all.Watches+s.Watches
 		for why, n := range s.Failures {
 			all.Failures[why] += n
 		}
+	}
+	return all, nil
+}
+
+func (j *judge) webhooks(dir string, all Stays) error {
+	var heard []throng.Heard
+	if err := readJSON(filepath.Join(dir, heardFile), &heard); err != nil {
+		return err
 	}
 	unacked := 0
 	for _, o := range all.Outcomes {

@@ -11,22 +11,33 @@ import (
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
-// A row is a stretch of a run. Its pulses have the sum of the counts, and the greatest BehindMs and BusyPct.
+// A row is a stretch of a run.
 type row struct {
-	generators, shims          record.Pulse
+	generators, relays         tally
 	admits, releases, refusals int
 	setUps                     millis
 }
 
+// A tally has the sum of some pulses' counts, and the greatest of their other figures.
+type tally struct {
+	record.Pulse
+	busyPct int
+}
+
+func (t *tally) add(p record.Pulse) {
+	t.Calls, t.Acked, t.Hellos, t.Cores = t.Calls+p.Calls, t.Acked+p.Acked, t.Hellos+p.Hellos, t.Cores+p.Cores
+	t.ToRelays, t.FromRelays = t.ToRelays+p.ToRelays, t.FromRelays+p.FromRelays
+	t.LostBundles, t.Swamped = t.LostBundles+p.LostBundles, t.Swamped+p.Swamped
+	t.BehindMs, t.MediaPct, t.busyPct = max(t.BehindMs, p.BehindMs), max(t.MediaPct, p.MediaPct), max(t.busyPct, p.Machine.BusyPct())
+}
+
 func (r *row) add(p record.Pulse) {
-	sum := &r.generators
-	if p.Shim {
-		sum = &r.shims
+	switch p.Role {
+	case record.Generator:
+		r.generators.add(p)
+	case record.Relay:
+		r.relays.add(p)
 	}
-	sum.Calls, sum.Acked, sum.Cores = sum.Calls+p.Calls, sum.Acked+p.Acked, sum.Cores+p.Cores
-	sum.ToRelays, sum.FromRelays, sum.LostBundles = sum.ToRelays+p.ToRelays, sum.FromRelays+p.FromRelays, sum.LostBundles+p.LostBundles
-	sum.Hellos += p.Hellos
-	sum.BehindMs, sum.BusyPct = max(sum.BehindMs, p.BehindMs), max(sum.BusyPct, p.BusyPct)
 }
 
 func (j *judge) rows(step time.Duration) map[int]*row {
@@ -64,7 +75,7 @@ func (j *judge) rows(step time.Duration) map[int]*row {
 // course prints the run from 0 s to its end.
 func (j *judge) course(step time.Duration) {
 	w := tabwriter.NewWriter(j.w, 0, 0, 1, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(w, "from\tcalls\tseats\tkpps up\tdown\tadmits\trefusals\thellos\treports\tset-up p99\tlost bundles\tgenerators' cores\tbusiest\tbehind\trelays' busiest\tbehind\t")
+	fmt.Fprintln(w, "from\tcalls\tseats\tkpps up\tdown\tadmits\trefusals\thellos\treports\tset-up p99\tlost bundles\tgenerators' cores\tbusiest\tbehind\trelays' cores\tbusiest\tbehind\tmedia\tswamped\t")
 	rows, seconds, seats := j.rows(step), int64(step/time.Second), 0
 	for _, n := range slices.Sorted(maps.Keys(rows)) {
 		r, from := rows[n], time.Duration(n)*step
@@ -72,9 +83,10 @@ func (j *judge) course(step time.Duration) {
 			continue
 		}
 		g := r.generators
-		fmt.Fprintf(w, "%.0f s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d ms\t%d\t%.1f\t%d%%\t%d ms\t%d%%\t%d ms\t\n", from.Seconds(), g.Calls/seconds, seats,
-			g.ToRelays/seconds/1000, g.FromRelays/seconds/1000, r.admits, r.refusals, g.Hellos, g.Acked, r.setUps.percentile(99), g.LostBundles+r.shims.LostBundles,
-			g.Cores/float64(seconds), g.BusyPct, g.BehindMs, r.shims.BusyPct, r.shims.BehindMs)
+		fmt.Fprintf(w, "%.0f s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d ms\t%d\t%.1f\t%d%%\t%d ms\t%.1f\t%d%%\t%d ms\t%d%%\t%d\t\n", from.Seconds(), g.Calls/seconds, seats,
+			g.ToRelays/seconds/1000, g.FromRelays/seconds/1000, r.admits, r.refusals, g.Hellos, g.Acked, r.setUps.percentile(99), g.LostBundles+r.relays.LostBundles,
+			g.Cores/float64(seconds), g.busyPct, g.BehindMs,
+			r.relays.Cores/float64(seconds), r.relays.busyPct, r.relays.BehindMs, r.relays.MediaPct, r.relays.Swamped)
 	}
 	w.Flush()
 	fmt.Fprintln(j.w)

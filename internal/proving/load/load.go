@@ -4,7 +4,7 @@
 // itself; faults are for whoever runs the cluster to apply, on time.
 //
 // All of a call's parties live in one process, behind that machine's own link. Package throng lives their life toward
-// the coordinators. Their packets go to the relays one by one, or in bundles to a shim, which also stands for distance and faults.
+// the coordinators. Their packets go to the relays one by one, or in bundles to each relay's card, which also stands for distance and faults.
 package load
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/load/bundle"
@@ -54,8 +55,13 @@ type Config struct {
 	Whole int
 	// Slack is by how much a fault may miss its time.
 	Slack time.Duration
-	// ShimPort, if set, is where each relay's machine takes bundles.
-	ShimPort uint16
+	// Bundles says that the relays have Cards.
+	Bundles bool
+	// Features are those that the parties offer.
+	Features feature.Set
+	// Pages is the share of parties that are pages toward the coordinators, which they call at Web.
+	Pages    float64
+	Web      []string
 	Reactive bool
 	// Paced is the share of the thin calls that beat as often as real media would.
 	Paced float64
@@ -69,7 +75,7 @@ type Config struct {
 
 type counters struct {
 	up, dialled, sent, received, acked, deleted atomic.Int64
-	lag                                         bundle.Lag
+	lag                                         bundle.Peak
 	// hellos had been answered at the last pulse.
 	hellos int64
 }
@@ -94,7 +100,7 @@ func Run(ctx context.Context, c Config, log *record.Log) (_ Stays, err error) {
 	if err := r.locate(); err != nil {
 		return Stays{}, err
 	}
-	if r.site, err = throng.Open(throng.Config{Coordinators: c.Coordinators, Keys: c.Keys}); err != nil {
+	if r.site, err = throng.Open(throng.Config{Coordinators: c.Coordinators, Keys: c.Keys, Browsers: c.Pages, Web: c.Web}); err != nil {
 		return Stays{}, err
 	}
 	defer r.site.Close()
@@ -121,17 +127,19 @@ func (r *run) play(ctx context.Context, log *record.Log) (err error) {
 			byCall[b.Index] = w
 		}
 	}
-	if r.ShimPort != 0 {
+	if r.Bundles {
 		if r.bundles, err = bundle.Listen(netip.AddrPortFrom(r.local, 0)); err != nil {
 			return err
 		}
-		go r.bundles.Run(ctx, func(from *bundle.Peer, p bundle.Packet) {
-			if w := byCall[int(p.Party/wire.MainPlaces)]; w != nil {
-				w.post(from.Addr().Addr(), p)
+		go r.bundles.Run(ctx, func(from *bundle.Peer, packets []byte) {
+			for p := range bundle.Packets(packets) {
+				if w := byCall[int(p.Party/wire.MainPlaces)]; w != nil {
+					w.post(from, p)
+				}
 			}
 		})
 	}
-	go takePulse(ctx, r.pulse, r.Progress)
+	go takePulse(ctx, ownCPU, r.pulse, r.Progress)
 	var playing sync.WaitGroup
 	for _, w := range workers {
 		playing.Go(w.play)
@@ -198,8 +206,8 @@ func (r *run) share() (hands [][]crowd.Booking) {
 
 func (r *run) pulse() record.Pulse {
 	p := record.Pulse{
-		Calls: r.up.Load(), Dialled: r.dialled.Swap(0), Acked: r.acked.Swap(0),
-		ToRelays: r.sent.Swap(0), FromRelays: r.received.Swap(0), BehindMs: r.lag.Take().Milliseconds(),
+		Role: record.Generator, Calls: r.up.Load(), Dialled: r.dialled.Swap(0), Acked: r.acked.Swap(0),
+		ToRelays: r.sent.Swap(0), FromRelays: r.received.Swap(0), BehindMs: r.lag.Take(),
 	}
 	p.Hellos, p.Failures = r.site.Hellos.Load()-r.hellos, r.site.Failures()
 	r.hellos += p.Hellos

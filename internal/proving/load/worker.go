@@ -2,7 +2,7 @@ package load
 
 import (
 	"context"
-	"net"
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -30,7 +30,7 @@ type worker struct {
 	inbox chan func()
 	// aside is done in order by another goroutine. A Line's lock may be held by one that is waiting for a core, and packets cannot wait for that.
 	aside chan func()
-	// arrivals came in bundles. Each one's data begins with the address of its relay's machine.
+	// arrivals came in bundles. Each one's data begins with the number of its relay's card.
 	arrivals bundle.Queue
 	posting  []byte
 
@@ -53,7 +53,7 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 	start := time.Duration(r.Start.UnixNano())
 	thin := crowd.Stage{
 		Scenario: r.Scenario, World: w, Timeline: &w.timeline, Start: start, Mirrors: r.mirrors,
-		Media: crowd.Thin, Batches: true, Stories: true, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
+		Media: crowd.Thin, Batches: true, Stories: true, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix, Features: r.Features,
 	}
 	paced := thin
 	paced.Media = crowd.Paced
@@ -133,13 +133,12 @@ func (w *worker) pass() {
 	w.sent.Add(w.toRelays)
 	w.received.Add(w.fromRelays)
 	w.toRelays, w.fromRelays = 0, 0
-	w.lag.Note(w.now() - from)
+	w.lag.Note((w.now() - from).Milliseconds())
 }
 
 // post is for the one goroutine that reads bundles.
-func (w *worker) post(machine netip.Addr, p bundle.Packet) {
-	from := machine.As16()
-	w.posting = append(append(w.posting[:0], from[:]...), p.Data...)
+func (w *worker) post(from *bundle.Peer, p bundle.Packet) {
+	w.posting = append(binary.BigEndian.AppendUint16(w.posting[:0], from.Number()), p.Data...)
 	p.Data = w.posting
 	w.arrivals.Put(p)
 }
@@ -147,9 +146,8 @@ func (w *worker) post(machine netip.Addr, p bundle.Packet) {
 func (w *worker) unbundle() {
 	for p := range bundle.Packets(w.arrivals.Take()) {
 		w.fromRelays++
-		if l := w.lines[int(p.Party)]; l != nil {
-			machine := netip.AddrFrom16([net.IPv6len]byte(p.Data)).Unmap()
-			l.party.Receive(wire.Datagram{Addr: netip.AddrPortFrom(machine, p.Port), Data: p.Data[net.IPv6len:]})
+		if l, card := w.lines[int(p.Party)], w.bundles.Numbered(uint32(binary.BigEndian.Uint16(p.Data))); l != nil && card != nil {
+			l.party.Receive(wire.Datagram{Addr: relayAt(card.Addr()), Data: p.Data[2:]})
 		}
 	}
 }
@@ -199,8 +197,7 @@ func (w *worker) Send(p *crowd.Party, d wire.Datagram) {
 	case h.Type == wire.TypeKnock && h.Seat == 0:
 		w.knocks[h.Counter] = p
 	case w.bundles != nil && !direct:
-		shim := w.bundles.Peer(netip.AddrPortFrom(d.Addr.Addr(), w.ShimPort))
-		shim.Send(bundle.Packet{Party: uint32(p.Number()), Region: uint8(p.Caller().Region), Port: d.Addr.Port(), Data: d.Data})
+		w.bundles.Peer(cardOf(d.Addr)).Send(bundle.Packet{Party: uint32(p.Number()), Region: uint8(p.Caller().Region), Weight: p.Weight(h.Type), Data: d.Data})
 		return
 	}
 	w.sockets[p.Slot].write(d)

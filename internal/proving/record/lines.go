@@ -222,6 +222,8 @@ type Call struct {
 	FirstMs int   `json:"first_ms,omitempty"`
 	Paced   bool  `json:"paced,omitempty"` // it is thin, but beats as often as real media
 	Hits    []Hit `json:"hits,omitempty"`
+	// GapEndedMs is when the gap of LongestGapMs did.
+	GapEndedMs int `json:"gap_ended_ms,omitempty"`
 	// Story is what the parties did, if there was a long gap.
 	Story []string `json:"story,omitempty"`
 }

@@ -1,6 +1,6 @@
 // Package bundle carries many small packets between machines in a few large datagrams. It is for load tests on
-// networks that pass too few packets a second. A Shim beside the relays takes the bundles apart, so a relay
-// still reads and writes each packet by itself, and sees each party at an address of its own.
+// networks that pass too few packets a second. A Card in each relay takes the bundles apart, so the relay
+// still handles each packet by itself, and sees each party at an address of its own.
 package bundle
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -21,7 +22,7 @@ import (
 // All numbers are big-endian.
 //
 //	bundle = sequence(4) packet...
-//	packet = region(1) party(3) port(2) length(2) data
+//	packet = region(1) party(3) weight(2) length(2) data
 const (
 	sequenceSize, headSize = 4, 8
 	// sendEvery has a machine with 50 peers send 10,000 bundles a second.
@@ -34,18 +35,19 @@ const (
 	MaxParties = 1<<24 - 2<<16
 )
 
-// A Packet is a datagram between a party and the relay that has Port on the shim's machine.
+// A Packet is a datagram between a party and a relay.
 type Packet struct {
 	// Party is unique in the whole run, and Region is its place in the fleet's list.
 	Party  uint32
 	Region uint8
-	Port   uint16
+	// Weight is for how long each copy stands for a whole call's media, in whole microseconds up to 65 ms.
+	Weight time.Duration
 	Data   []byte
 }
 
 // Append appends the packet as Packets reads it.
 func (p Packet) Append(b []byte) []byte {
-	head := uint64(p.Region)<<56 | uint64(p.Party)<<32 | uint64(p.Port)<<16 | uint64(len(p.Data))
+	head := uint64(p.Region)<<56 | uint64(p.Party)<<32 | uint64(min(p.Weight.Microseconds(), math.MaxUint16))<<16 | uint64(len(p.Data))
 	return append(binary.BigEndian.AppendUint64(b, head), p.Data...)
 }
 
@@ -55,7 +57,8 @@ func Packets(b []byte) iter.Seq[Packet] {
 		for len(b) >= headSize {
 			head := binary.BigEndian.Uint64(b)
 			end := headSize + int(uint16(head))
-			if end > len(b) || !yield(Packet{Region: uint8(head >> 56), Party: uint32(head>>32) & 0xffffff, Port: uint16(head >> 16), Data: b[headSize:end:end]}) {
+			weight := time.Duration(uint16(head>>16)) * time.Microsecond
+			if end > len(b) || !yield(Packet{Region: uint8(head >> 56), Party: uint32(head>>32) & 0xffffff, Weight: weight, Data: b[headSize:end:end]}) {
 				return
 			}
 			b = b[end:]
@@ -81,6 +84,17 @@ func (q *Queue) Put(p Packet) {
 	}
 }
 
+// PutAll copies in the packets of a bundle.
+func (q *Queue) PutAll(packets []byte) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for p := range Packets(packets) {
+		if len(q.filling) < q.Limit {
+			q.filling = p.Append(q.filling)
+		}
+	}
+}
+
 // Take empties the queue. The result is for Packets, and lasts until the next call.
 func (q *Queue) Take() []byte {
 	q.mu.Lock()
@@ -95,6 +109,8 @@ type Socket struct {
 	// peers is replaced whole, under adding.
 	peers  atomic.Pointer[map[netip.AddrPort]*Peer]
 	adding sync.Mutex
+	// numbered has the first of them again, from 1.
+	numbered [1 << 12]atomic.Pointer[Peer]
 	// Came counts bundles, and Lost those that never did.
 	Came, Lost atomic.Int64
 }
@@ -103,6 +119,8 @@ type Socket struct {
 type Peer struct {
 	conn *net.UDPConn
 	addr netip.AddrPort
+	// number is its place in the socket's numbered, or 0.
+	number uint32
 	// newest is the highest sequence number that has come. Only Run touches it.
 	newest uint32
 
@@ -135,14 +153,24 @@ func (s *Socket) Peer(addr netip.AddrPort) *Peer {
 	defer s.adding.Unlock()
 	peers := maps.Clone(*s.peers.Load())
 	if peers[addr] == nil {
-		peers[addr] = &Peer{conn: s.conn, addr: addr, bundle: make([]byte, sequenceSize)}
+		p := &Peer{conn: s.conn, addr: addr, bundle: make([]byte, sequenceSize)}
+		if peers[addr] = p; len(peers) < len(s.numbered) {
+			p.number = uint32(len(peers))
+			s.numbered[p.number].Store(p)
+		}
 	}
 	s.peers.Store(&peers)
 	return peers[addr]
 }
 
-// Run sends the bundles on time, and hands over each packet that comes, until ctx ends. take must not keep the bytes.
-func (s *Socket) Run(ctx context.Context, take func(from *Peer, p Packet)) {
+// Numbered returns the peer that has a Number, or nil.
+func (s *Socket) Numbered(n uint32) *Peer { return s.numbered[n].Load() }
+
+// Number stands for the peer in a few bits.
+func (p *Peer) Number() uint16 { return uint16(p.number) }
+
+// Run sends the bundles on time, and hands over each that comes, for Packets, until ctx ends. take must not keep the bytes.
+func (s *Socket) Run(ctx context.Context, take func(from *Peer, packets []byte)) {
 	go s.flush(ctx)
 	for b := make([]byte, 1<<16); ; {
 		n, addr, err := s.conn.ReadFromUDPAddrPort(b)
@@ -157,9 +185,7 @@ func (s *Socket) Run(ctx context.Context, take func(from *Peer, p Packet)) {
 		s.Came.Add(1)
 		s.Lost.Add(int64(newest-from.newest) - 1)
 		from.newest = newest
-		for p := range Packets(b[sequenceSize:n]) {
-			take(from, p)
-		}
+		take(from, b[sequenceSize:n])
 	}
 }
 
@@ -195,15 +221,15 @@ func (p *Peer) flush() {
 	}
 }
 
-// A Lag is the longest that any of several loops has kept work waiting.
-type Lag struct{ longest atomic.Int64 }
+// A Peak is the greatest of some figures. It is safe for concurrent use.
+type Peak struct{ greatest atomic.Int64 }
 
-// Note takes the time from one pass's start to the next one's end.
-func (l *Lag) Note(d time.Duration) {
-	for was := l.longest.Load(); int64(d) > was && !l.longest.CompareAndSwap(was, int64(d)); {
-		was = l.longest.Load()
+// Note takes one.
+func (p *Peak) Note(n int64) {
+	for was := p.greatest.Load(); n > was && !p.greatest.CompareAndSwap(was, n); {
+		was = p.greatest.Load()
 	}
 }
 
-// Take returns the longest since the last call.
-func (l *Lag) Take() time.Duration { return time.Duration(l.longest.Swap(0)) }
+// Take returns the greatest since the last call.
+func (p *Peak) Take() int64 { return p.greatest.Swap(0) }
