@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/harborline/cmd/internal/cli"
+	"github.com/harborline/harborline/internal/coordinator/cellmap"
 	"github.com/harborline/harborline/internal/ops/local"
 )
 
@@ -26,11 +27,15 @@ func init() {
 	cmd.Flags().StringVar(&config.Dir, "dir", ".harborline", "the `folder` for keys, data and logs")
 	cmd.Flags().IntVar(&config.Port, "port", cli.DefaultPort, "the first node's port; the others follow it")
 	cmd.Flags().StringVar(&config.Webhook, "webhook", "", "the `URL` to tell of joins, leaves and stored reports")
+	cmd.Flags().IntVar(&config.Cells, "cells", 1, "how many cells of coordinators; a call such as c1@@2 is in cell 2, and one with no label in cell 0")
 	relays := cmd.Flags().Int("relays", 3, "how many relays")
 	capacity := cmd.Flags().Int("capacity", 100, "how many calls each relay takes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *relays < 0 || *relays > 'z'-'a'+1 || *capacity < 0 {
 			return errors.New("--relays must be from 0 to 26, and --capacity 0 or more")
+		}
+		if config.Cells < 1 || config.Cells > cellmap.MostCells {
+			return fmt.Errorf("--cells must be from 1 to %d", cellmap.MostCells)
 		}
 		for i := range *relays {
 			config.Relays = append(config.Relays, local.Relay{ID: string(rune('a' + i)), Region: "local", Capacity: *capacity})

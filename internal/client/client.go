@@ -183,12 +183,15 @@ type Bulletin struct {
 	Void     []meet.Notification `json:"void,omitempty"`
 	Removals meet.Cursor         `json:"removals"`
 	More     bool                `json:"more,omitempty"`
-	// Cell is the coordinator's own. Cell 0 has no name here.
-	Cell string `json:"cell,omitempty"`
 	// Digest, for a relay that offers feature.Calm, is package digest's.
 	Digest []byte `json:"digest,omitempty"`
 	// Census asks for the next Publication's Seats, at once.
 	Census bool `json:"census,omitempty"`
+	// Cell is the coordinator's own, and Cells has where to report to each, if there is a map. Cell 0 has no name here.
+	Cell  string              `json:"cell,omitempty"`
+	Cells map[string][]string `json:"cells,omitempty"`
+	// NoTable says that Relays is left out, as was asked.
+	NoTable bool `json:"no_table,omitempty"`
 }
 
 // A Publication is a relay's state, the Removals of its last Bulletin from that coordinator, and its answers to that one's rolls.
@@ -199,6 +202,8 @@ type Publication struct {
 	Quiet    []meet.Quiet `json:"quiet,omitempty"`
 	// Knock asks the coordinator to try the relay's advertised address.
 	Knock bool `json:"knock,omitempty"`
+	// NoTable says that another cell gives it the table.
+	NoTable bool `json:"no_table,omitempty"`
 	// Seats, if they were asked for, are all that it has lately heard.
 	Seats *[]uint32 `json:"seats,omitempty"`
 	// Signs are the new signs of life from that cell's parties.
@@ -248,6 +253,9 @@ func (c *Client) TellPeer(ctx context.Context, addr, what string, body []byte) e
 	return answer.Close()
 }
 
+// RoundTrip sends a request as it is, for a coordinator that forwards one.
+func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) { return c.transport.RoundTrip(r) }
+
 // A Status is what a coordinator says of itself.
 type Status struct {
 	ID int `json:"id"`
@@ -259,6 +267,10 @@ type Status struct {
 	Leader bool   `json:"leader"`
 	// Relays is how many relays are in its table.
 	Relays int `json:"relays"`
+	// With a map of cells, Cell is its own, Map stands for that map, and Away are the cells of which it hears no ready coordinator.
+	Cell string   `json:"cell,omitempty"`
+	Map  string   `json:"map,omitempty"`
+	Away []string `json:"away,omitempty"`
 	// Trust stands for the keys and relays that it trusts.
 	Trust string `json:"trust,omitempty"`
 	// Secrets stand for those in its keys.json.

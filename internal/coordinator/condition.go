@@ -101,6 +101,7 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 		ID: s.id, Size: len(s.peers), Ready: c.unready() == nil, Leader: c.leader,
 		Relays: len(s.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
 	}
+	s.describeCells(&status)
 	if why := cmp.Or(c.unready(), c.storage); why != nil {
 		status.Why = why.Error()
 	}

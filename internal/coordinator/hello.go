@@ -31,10 +31,7 @@ func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	g := cell.Greeting{PassesOn: s.passesOn(r)}
 	unread := readJSON(w, r, maxHello, &g.Hello) // first, since it says how much it matters
-	if refused := s.awaitTurn(r, rankOf(visitOf(r.Context()), g.Hello), g.Hello.Waited()); refused != nil {
-		if fromPage(r) && refused.ComeBackMs > int(muteAfter.Milliseconds()) { // a page cannot close its own
-			w.Header().Set("Connection", "close")
-		}
+	if refused := s.awaitHello(w, r, g.Hello); refused != nil {
 		return nil, refused
 	}
 	claims, err := s.claims(r)
@@ -79,6 +76,15 @@ func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 		welcome.Stub = s.keys.StubMark(bearer(r), claims.Signer, h.Stay)
 	}
 	return fitFor(r, welcome), nil
+}
+
+// awaitHello returns when it is a Hello's turn, or refuses it.
+func (s *server) awaitHello(w http.ResponseWriter, r *http.Request, h meet.Hello) *refusal {
+	refused := s.awaitTurn(r, rankOf(visitOf(r.Context()), h), h.Waited())
+	if refused != nil && fromPage(r) && refused.ComeBackMs > int(muteAfter.Milliseconds()) { // a page cannot close its own
+		w.Header().Set("Connection", "close")
+	}
+	return refused
 }
 
 func bearer(r *http.Request) string {
@@ -138,7 +144,7 @@ func (l httpLine) Admit() error {
 	return nil
 }
 
-func (l httpLine) Crowded() bool                          { return l.s.listener.crowded() }
+func (l httpLine) Crowded() bool                          { return l.s.roomFor(l.r) == roomForNone }
 func (l httpLine) Stopping() <-chan struct{}              { return l.s.stopping }
 func (l httpLine) Withdraw()                              { l.s.storeWithdrawal(l.r.Context(), l.claims, l.stay) }
 func (l httpLine) OfferWatch(w meet.Welcome) meet.Welcome { return l.s.offerWatch(w) }

@@ -26,15 +26,10 @@ func (s *server) passOn(r *http.Request, h meet.Hello) (any, *refusal) {
 	if h.Wait {
 		patience += meet.MaxWait
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, stop := s.untilStopping(r.Context())
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	go func() {
-		select {
-		case <-s.stopping:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	w, err := s.asker.Hello(ctx, s.anyPeer(), bearer(r), h)
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return nil, refused

@@ -108,14 +108,11 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	}
 }
 
-// toldAfter has a party watch the first coordinator by UDP, as it does every 20 s. Then come a fault, a start and a removal.
-func toldAfter(s *site, fault func(), within time.Duration) bool {
-	s.startAll()
-	w, err := s.greet(s.t.Context(), s.addr, s.token("clinic", 0), meet.Hello{})
-	must(s.t, err)
+// watchByUDP returns a socket once the first coordinator has taken its watch.
+func (s *site) watchByUDP(w meet.Welcome) net.Conn {
 	conn, err := net.Dial("udp", s.addr)
 	must(s.t, err)
-	defer conn.Close()
+	s.t.Cleanup(func() { conn.Close() })
 	b, counter, cookie := make([]byte, wire.MaxDatagram), uint32(0), uint64(0)
 	s.within(time.Minute, "no watch is taken", func() bool {
 		counter++
@@ -127,6 +124,15 @@ func toldAfter(s *site, fault func(), within time.Duration) bool {
 		cookie = fresh
 		return taken
 	})
+	return conn
+}
+
+// toldAfter has a party watch the first coordinator by UDP, as it does every 20 s. Then come a fault, a start and a removal.
+func toldAfter(s *site, fault func(), within time.Duration) bool {
+	s.startAll()
+	w, err := s.greet(s.t.Context(), s.addr, s.token("clinic", 0), meet.Hello{})
+	must(s.t, err)
+	conn, b := s.watchByUDP(w), make([]byte, wire.MaxDatagram)
 	fault()
 	s.startAll()
 	s.putOut("tech")

@@ -28,6 +28,7 @@ type notifications struct {
 	revoked []heardNotification
 	// due is when some coordinator should have answered again, and tickDue when the relay should next run.
 	due, tickDue atomic.Int64
+	cells        cellsDue
 }
 
 type heardNotification struct {
@@ -94,11 +95,19 @@ func (k *notifications) tick(now time.Duration) {
 // tellCutOff tells the parties to ask the coordinators themselves, while this relay could not pass on a removal.
 // It spares those that it has not just heard: if it hears nobody, they are failing over, and need their links for that.
 func (r *Relay) tellCutOff(now time.Duration, send Send) {
-	if r.notifications.tick(now); !r.notifications.cutOff(now) {
+	k := &r.notifications
+	silent := k.cells.silent(now, now-time.Duration(k.tickDue.Load()))
+	k.tick(now)
+	all := k.cutOff(now)
+	if !all && len(silent) == 0 {
 		return
 	}
 	for seat := range r.seats.all {
 		seat.mu.Lock()
+		if _, its := silent[ticket.CellOf(seat.call)]; !all && !its {
+			seat.mu.Unlock()
+			continue
+		}
 		for m := seat.seated; m != 0; m &= m - 1 {
 			if seat.catchUp(now, first(m), r.config.Offload); now-seat.lane(first(m)).heard < table.ReportEvery {
 				seat.notify(first(m).Mask(), meet.CutOff, send)

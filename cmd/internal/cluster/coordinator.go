@@ -55,8 +55,9 @@ func coordinatorCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.Store.Peers, "peers", []string{"127.0.0.1:7400"}, "every coordinator's `host:port`, this one's too, in the same order everywhere")
+	flags.StringSliceVar(&f.Store.Peers, "peers", []string{"127.0.0.1:7400"}, "the `host:port` of every coordinator of this cell, this one's too, in the same order at each")
 	flags.IntVar(&f.Store.ID, "id", 0, "this coordinator's place in --peers, from 0")
+	flags.StringVar(&f.Cell, "cell", "", "the `name` of this coordinator's cell in cells.yaml, which lies among its keys (default: cell 0, which needs no such file)")
 	flags.StringVar(&f.Listen, "listen", "", "the `host:port` to serve on, TCP and UDP (default: its own among --peers)")
 	// This is off because it opens a port with no TLS. Give it a private address wherever the cluster is monitored. There is no gain to measure.
 	// See journal/operations.md.

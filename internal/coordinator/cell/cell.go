@@ -27,6 +27,10 @@ const MaxTokenLife = meet.RemovalLife - 24*time.Hour
 
 // Config describes one member of a cell.
 type Config struct {
+	// Name is the cell's among others, and empty for cell 0.
+	Name string
+	// Removed, if set, is given the notifications of each removal as it is applied. It must not call back.
+	Removed func([]meet.Notification)
 	// ID is this coordinator's place among Peers.
 	ID    int
 	Peers []string
@@ -78,6 +82,7 @@ type Cell struct {
 	joins ration.Rate[Holder]
 
 	watches udpWatches
+	removed func([]meet.Notification)
 	// queued says, for each coordinator, that the registrar has a batch for it.
 	queued []chan struct{}
 
@@ -103,13 +108,13 @@ func New(config Config) *Cell {
 	keys := config.Keys
 	c := &Cell{
 		id: config.ID, peers: config.Peers, dir: config.Dir, keys: keys, tokenLife: config.TokenLife, skew: config.Skew, log: config.Log,
-		born: time.Now(), date: config.Date, whole: config.Whole, held: map[place]*hold{}, vetted: make(chan struct{}),
+		removed: config.Removed, born: time.Now(), date: config.Date, whole: config.Whole, held: map[place]*hold{}, vetted: make(chan struct{}),
 	}
 	if c.date == nil {
 		c.date = time.Now
 	}
 	c.registrar = registrar.New(registrar.Config{
-		ID: c.id, Coordinators: len(c.peers), Started: c.Now(), Queued: c.markQueued, TokenLife: c.tokenLife,
+		Cell: config.Name, ID: c.id, Coordinators: len(c.peers), Started: c.Now(), Queued: c.markQueued, TokenLife: c.tokenLife,
 		Secret: keys.Secret, Fleet: keys.FleetKey(), Relays: config.Relays, ProvesRemovals: true,
 	})
 	for range c.peers {

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // Apply is consensus.StateMachine's, as are Snapshot, Restore and Found.
@@ -51,16 +52,28 @@ func (c *Cell) apply(record consensus.Entry, entries []roster.Entry) {
 			c.wakeAll()
 		}
 		if len(applied.Revoked) > 0 {
-			c.watches.with(func(all *mirror.Watches) { all.Notify(c.Steady(), applied.Revoked) })
+			c.announce(applied.Revoked)
 		}
 		for _, w := range applied.Wake {
 			c.wake(place{w.Call, w.Party})
 		}
 		for _, call := range applied.Removed {
 			c.wake(place{call: call})
-			c.watches.with(func(all *mirror.Watches) { all.Notify(c.Steady(), c.registrar.NotifiedByRemoval(call)) })
+			c.announce(c.registrar.NotifiedByRemoval(call))
 		}
 	}
+}
+
+// announce tells those who watch by UDP of a removal, here and at the other cells.
+func (c *Cell) announce(some []meet.Notification) {
+	if c.TellWatches(some); c.removed != nil {
+		c.removed(some)
+	}
+}
+
+// TellWatches takes the notifications of a removal in any cell.
+func (c *Cell) TellWatches(some []meet.Notification) {
+	c.watches.with(func(all *mirror.Watches) { all.Notify(c.Steady(), some) })
 }
 
 func (c *Cell) Snapshot() func(io.Writer) error {

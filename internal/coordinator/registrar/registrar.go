@@ -47,10 +47,10 @@ var (
 
 // Config describes one coordinator's registrar.
 type Config struct {
-	// ID is which of how many Coordinators it is.
-	ID, Coordinators int
 	// Cell is the name that its tickets show to relays. Cell 0 has none.
 	Cell string
+	// ID is which of how many Coordinators it is.
+	ID, Coordinators int
 	// Roster, if set, is the copy to start from.
 	Roster *roster.State
 	// Secret is held by coordinators alone. Seats, places and the key that signs certificates derive from it.
@@ -392,9 +392,11 @@ func (d *Registrar) grant(now time.Duration, who Caller, h meet.Hello, p roster.
 }
 
 // Alias is what relays know a call by. Only a coordinator can tell which call that is.
-func (d *Registrar) Alias(call string) string { return Alias(d.config.Secret, call) }
+func (d *Registrar) Alias(call string) string {
+	return ticket.InCell(Alias(d.config.Secret, call), d.config.Cell)
+}
 
-// Alias is Registrar.Alias for whoever has the coordinators' secret.
+// Alias is Registrar.Alias in cell 0, for whoever has the coordinators' secret.
 func Alias(secret []byte, call string) string {
 	return hex.EncodeToString(derive(secret, "alias", call)[:6])
 }

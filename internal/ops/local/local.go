@@ -36,6 +36,8 @@ type Config struct {
 	// Port is the first coordinator's, and the other nodes follow it. With 0, any will do.
 	Port   int
 	Relays []Relay
+	// Cells, if it is over 1, adds cells beside cell 0, each with a label of its own number.
+	Cells int
 	// Browsers is how many parties in browsers each relay seats. With any, each node has a second port.
 	Browsers int
 	// Webhook, if set, is the URL that the coordinators tell of joins, leaves and reports.
@@ -52,8 +54,9 @@ type Relay struct {
 
 // A Cluster is running nodes. It is not safe for concurrent use.
 type Cluster struct {
-	Keys         *auth.Keys
-	Client       *client.Client
+	Keys   *auth.Keys
+	Client *client.Client
+	// Coordinators are cell 0's, and then each other cell's in turn.
 	Coordinators []*Process
 	Relays       []*Process
 	// With Browsers, WebURLs are the coordinators', and PageAddr is a free address to serve a page on.
@@ -76,7 +79,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Browsers > 0 {
 		count += nodes + 2
 	}
-	addrs, err := addresses(config.Port, count)
+	addrs, err := addresses(config.Port, count+Coordinators*max(config.Cells-1, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +90,10 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c.peers = addrs[:Coordinators]
-	if err = c.startNodes(addrs[Coordinators:]); err == nil {
+	if err := c.writeMap(addrs[count:]); err != nil {
+		return nil, err
+	}
+	if err = c.startNodes(addrs[Coordinators:], addrs[count:]); err == nil {
 		err = c.awaitReady(ctx)
 	}
 	if err != nil {
@@ -117,17 +123,23 @@ func (c *Cluster) makeKeys() error {
 	return err
 }
 
-func (c *Cluster) startNodes(relayAddrs []string) error {
+// coordinatorArgs are those that every cell's have.
+func (c *Cluster) coordinatorArgs(name string, id int, peers []string) []string {
+	args := []string{"coordinator", "--id", fmt.Sprint(id), "--peers", strings.Join(peers, ","),
+		"--keys", filepath.Join(c.KeysDir(), string(auth.Coordinator)), "--data", filepath.Join(c.config.Dir, name), "--bootstrap"}
+	if c.config.Webhook != "" {
+		args = append(args, "--webhook", c.config.Webhook)
+	}
+	return args
+}
+
+func (c *Cluster) startNodes(relayAddrs, cellAddrs []string) error {
 	peers := strings.Join(c.peers, ",")
 	for i, addr := range c.peers {
 		name := fmt.Sprint("coordinator-", i)
-		args := []string{"coordinator", "--id", fmt.Sprint(i), "--peers", peers,
-			"--keys", filepath.Join(c.KeysDir(), string(auth.Coordinator)), "--data", filepath.Join(c.config.Dir, name), "--bootstrap"}
+		args := c.coordinatorArgs(name, i, c.peers)
 		if i == 0 && c.MetricsAddr != "" {
 			args = append(args, "--metrics", c.MetricsAddr)
-		}
-		if c.config.Webhook != "" {
-			args = append(args, "--webhook", c.config.Webhook)
 		}
 		if c.web != nil {
 			args, c.WebURLs = append(args, "--web", c.web[i]), append(c.WebURLs, "http://"+c.web[i])
@@ -135,6 +147,9 @@ func (c *Cluster) startNodes(relayAddrs []string) error {
 		if err := c.add(&c.Coordinators, name, addr, args...); err != nil {
 			return err
 		}
+	}
+	if err := c.startCells(cellAddrs); err != nil {
+		return err
 	}
 	for i, r := range c.config.Relays {
 		identity, err := auth.EnrolIn(c.KeysDir(), auth.Grant{ID: r.ID, Region: r.Region, Addr: netip.MustParseAddrPort(relayAddrs[i]), Capacity: r.Capacity})
@@ -205,6 +220,8 @@ func (c *Cluster) unready(ctx context.Context) error {
 			return fmt.Errorf("%s: %s", p.Name, s.Why)
 		case s.Relays < len(c.Relays):
 			return fmt.Errorf("%s knows %d of %d relays", p.Name, s.Relays, len(c.Relays))
+		case len(s.Away) > 0:
+			return fmt.Errorf("%s does not hear cells %v", p.Name, s.Away)
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func (s *Server) publish(ctx context.Context, name string) {
 	tell := func(addrs ...string) context.CancelFunc {
 		ctx, stop := context.WithCancel(ctx)
 		for _, addr := range addrs {
-			telling.Go(func() { s.publishTo(ctx, addr) })
+			telling.Go(func() { s.publishTo(ctx, name, addr) })
 		}
 		return stop
 	}
@@ -61,7 +61,7 @@ func (s *Server) publish(ctx context.Context, name string) {
 
 // publishTo keeps one coordinator told of the relay's state. Each has its own
 // goroutine and connection, so one that hangs delays no other.
-func (s *Server) publishTo(ctx context.Context, addr string) {
+func (s *Server) publishTo(ctx context.Context, name, addr string) {
 	identity := s.identity.Load()
 	c := client.ForNode(identity, nil)
 	defer func() { s.takeLeave(c, addr); c.End() }()
@@ -75,6 +75,7 @@ func (s *Server) publishTo(ctx context.Context, addr string) {
 		pause := table.ReportEvery
 		err := s.publishOnce(ctx, c, addr, told, fits)
 		if fits = !errors.As(err, new(meet.Mismatch)); err == nil {
+			s.cells.learn(name, slices.Contains(s.config.Coordinators, name), told.Bulletin)
 			if told.More || told.Census {
 				pause = morePause
 			}
@@ -106,6 +107,7 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
 	said := client.Publication{Entry: s.entry(), Knock: true, Troubles: s.troubles.list(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
+	said.NoTable = !s.cells.wantsTable(last.Cell)
 	var signs uint64
 	if said.Signs, signs = s.relay.Signs(last.Cell, last.signs); last.Census {
 		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
@@ -118,8 +120,10 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 		return err
 	}
 	now := s.clock.now()
-	*last = exchange{bulletin, signs}
-	s.relay.Learn(now, bulletin.Relays)
+	if *last = (exchange{bulletin, signs}); !bulletin.NoTable {
+		s.relay.Learn(now, bulletin.Relays)
+	}
+	s.relay.HeardCell(now, bulletin.Cell, bulletin.Cells)
 	s.relay.Notify(now, bulletin.Notified, s.plane.Send)
 	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is notified before it is unseated
 	s.relay.TakeDigest(now, bulletin.Cell, bulletin.Digest)

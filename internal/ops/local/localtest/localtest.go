@@ -85,6 +85,12 @@ func StartForBrowsers(t testing.TB, relays ...string) Cluster {
 	return start(t, local.Config{Binary: Build(t, "harborlined", ""), Browsers: 100}, relays)
 }
 
+// StartCells is Start with some cells in all.
+func StartCells(t testing.TB, cells int, relays ...string) Cluster {
+	t.Helper()
+	return start(t, local.Config{Binary: Build(t, "harborlined", ""), Cells: cells}, relays)
+}
+
 // starting has room for the clusters that may start at once. Thirty together starve each other's elections, and the calls beside them.
 // It follows GOMAXPROCS, as the number of tests at once does, and not the cores of CI's lane.
 var starting = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))
