@@ -1,0 +1,45 @@
+package sdk_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/ops/local"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// The parties and the relays are given only cell 0's addresses, the call is in cell 1, and the backend asks cell 2.
+func TestPartiesTalkAreRemovedAndReportThroughTheWrongCells(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, ctx := localtest.StartCells(t, 3, "a", "b"), limited(t)
+	const call = "c1@@1"
+	anna := caller{name: "anna", token: cluster.Token(call, "anna")}.join(t, cluster)
+	bob := caller{name: "bob", token: cluster.Token(call, "bob")}.join(t, cluster)
+	watch(t, anna).video(5)
+	watch(t, bob).video(5)
+
+	addr := cluster.Coordinators[2*local.Coordinators].Addr
+	operator, _ := cluster.Keys.OperatorToken("test", time.Now(), time.Hour)
+	request, _ := http.NewRequestWithContext(ctx, "DELETE", fmt.Sprint("https://", addr, "/v1/live/", call, "/anna?as_of=", time.Now().Unix()), nil)
+	request.Header.Set("Authorization", "Bearer "+operator)
+	answer, err := cluster.Client.RoundTrip(request)
+	if err != nil || answer.Body.Close() != nil || answer.StatusCode >= 300 {
+		t.Fatal(answer, err)
+	}
+	for err == nil {
+		_, err = anna.Read(ctx)
+	}
+	if !errors.Is(err, harborline.ErrRemoved) {
+		t.Fatal(err)
+	}
+	hangUp(t, anna, bob)
+	if found, err := cluster.Client.Call(ctx, addr, operator, call); len(found.Reports) != 2 {
+		t.Errorf("stored %+v: %v", found, err)
+	}
+}
