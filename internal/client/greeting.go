@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http/httptrace"
 	"sync"
@@ -15,10 +14,8 @@ import (
 // A Greeting is one connection to one coordinator, for a party's Hellos. Call its methods one at a time.
 // None of them waits: each calls back from a goroutine of its own.
 type Greeting struct {
-	addr string
-	dial Dialer
-	// config takes the place of pin, if it is set.
-	config  *tls.Config
+	addr    string
+	dial    Dialer
 	pin     auth.Pin
 	client  *Client // nil until the first Hello, which most never carry
 	running *sync.WaitGroup
@@ -34,13 +31,6 @@ type Greeting struct {
 func NewGreeting(ctx context.Context, running *sync.WaitGroup, pin auth.Pin, addr string, dial Dialer) *Greeting {
 	g := &Greeting{addr: addr, dial: dial, pin: pin, running: running}
 	g.ctx, g.cancel = context.WithCancel(ctx)
-	return g
-}
-
-// GreetingBy is NewGreeting for a load that stands in for browsers.
-func GreetingBy(ctx context.Context, running *sync.WaitGroup, config *tls.Config, addr string, dial Dialer) *Greeting {
-	g := NewGreeting(ctx, running, nil, addr, dial)
-	g.config = config
 	return g
 }
 
@@ -83,9 +73,7 @@ func discard(early *chan net.Conn) {
 
 // Hello says h, whatever others are under way. The first gives the handshake its Purpose.
 func (g *Greeting) Hello(token string, h meet.Hello, hedge bool, done func(meet.Welcome, error)) {
-	if g.client == nil && g.config != nil {
-		g.client = ForPage(g.config, g.open)
-	} else if g.client == nil {
+	if g.client == nil {
 		config := g.pin.ClientTLS(auth.Coordinator)
 		config.NextProtos = []string{g.pin.Protocol()} // or a cluster with new keys could not tell the party that it is out
 		g.client = newClient(purposeFor(h, hedge).offeredIn(config), g.open)

@@ -96,9 +96,6 @@ func ForReports(pin auth.Pin, dial Dialer) *Client {
 	return newClient(Purpose{Report: true}.offeredIn(pin.ClientTLS(auth.Coordinator)), dial)
 }
 
-// ForPage returns a client that says nothing in its handshakes, for a load that stands in for browsers.
-func ForPage(config *tls.Config, dial Dialer) *Client { return newClient(config, dial) }
-
 // The alerts from firstAlert on, which TLS does not use, stand for waits from firstWait that double every alertsPerDoubling.
 const firstAlert, alerts, alertsPerDoubling, firstWait = 160, 56, 8, 250 * time.Millisecond
 

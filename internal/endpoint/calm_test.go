@@ -16,13 +16,13 @@ func (w *world) tradeDigest(r *relay.Relay, n *node) {
 		return
 	}
 	var signs []byte
-	signs, n.signs[r] = r.Signs("", n.signs[r])
+	signs, n.signs[r] = r.Digests().Signs("", n.signs[r])
 	n.Signs(w.now(), signs)
 	digest := n.Digest(w.now(), false)
 	if w.digest != nil {
 		digest = w.digest(r, digest)
 	}
-	r.TakeDigest(w.now(), "", digest)
+	r.Digests().Put(w.now(), "", digest)
 }
 
 // calmWorld has two relays, and offers feature.Calm everywhere.

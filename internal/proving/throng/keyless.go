@@ -10,5 +10,5 @@ import (
 
 // DialKeyless is Dial for a party that will file no report. Making a key is most of what it costs to dial.
 func (s *Site) DialKeyless(call, party string, welcome func(meet.Welcome), notice func(wire.Datagram)) *Line {
-	return s.dial(call, party, &report.Key{Stay: report.Keyless(rand.Uint64())}, welcome, notice)
+	return s.dial(s.newVisitor(call, party), &report.Key{Stay: report.Keyless(rand.Uint64())}, welcome, notice)
 }

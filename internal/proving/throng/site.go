@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/feature"
 )
 
 // tokenLife outlasts any run.
@@ -35,9 +36,11 @@ type Config struct {
 	Keys *auth.Keys `json:"-"`
 	// Browsers is the share of parties that cannot watch by UDP.
 	Browsers float64
-	// Web, if set, has each coordinator's address for browsers, with TLS. Those parties then call there, and like pages
-	// can neither say what a handshake is for nor learn why one failed. Otherwise they pass for the SDK until they send a request.
+	// Web, if set, has each coordinator's address for browsers, with TLS. Those parties then call there, as pages do.
+	// Otherwise they pass for the SDK until they send a request.
 	Web []string
+	// Features are those that its parties offer.
+	Features feature.Set
 }
 
 // A Site is safe for concurrent use.

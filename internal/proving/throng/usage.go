@@ -40,16 +40,15 @@ func between(before, after []reading) (u usage) {
 	return u
 }
 
-// spent says what all the coordinators did between two readings. It is too little if one has restarted.
-func spent(before, after []reading) string {
+// spent returns what all the coordinators did between two readings. It is too little if one has restarted.
+func spent(before, after []reading) (handshakes, cpuSeconds float64) {
 	sum := func(name string) (n float64) {
 		for i := range after {
 			n += max(after[i].metrics[name]-before[i].metrics[name], 0)
 		}
 		return n
 	}
-	return fmt.Sprintf("%.0f TLS handshakes and %.1f s of CPU",
-		sum(`harborline_coordinator_requests_total{result="ok",route="handshake"}`), sum("process_cpu_seconds_total"))
+	return sum(`harborline_coordinator_requests_total{result="ok",route="handshake"}`), sum("process_cpu_seconds_total")
 }
 
 func (t Trial) read(ctx context.Context) []reading {

@@ -109,7 +109,7 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	said := client.Publication{Entry: s.entry(), Knock: true, Troubles: s.troubles.list(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
 	said.NoTable = !s.cells.wantsTable(last.Cell)
 	var signs uint64
-	if said.Signs, signs = s.relay.Signs(last.Cell, last.signs); last.Census {
+	if said.Signs, signs = s.relay.Digests().Signs(last.Cell, last.signs); last.Census {
 		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
 	}
 	if !fits {
@@ -126,7 +126,7 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	s.relay.HeardCell(now, bulletin.Cell, bulletin.Cells)
 	s.relay.Notify(now, bulletin.Notified, s.plane.Send)
 	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is notified before it is unseated
-	s.relay.TakeDigest(now, bulletin.Cell, bulletin.Digest)
+	s.relay.Digests().Put(now, bulletin.Cell, bulletin.Digest)
 	s.listed.Store(int64(now))
 	return nil
 }

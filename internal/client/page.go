@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+)
+
+// These are for a load that stands in for browsers.
+
+// ForPage returns a client that says nothing in its handshakes, and never pings.
+func ForPage(config *tls.Config, dial Dialer) *Client {
+	c := newClient(config, dial)
+	c.transport.HTTP2 = nil
+	return c
+}
+
+// Preflight asks for leave to send a token to a path, as a browser does.
+func (c *Client) Preflight(ctx context.Context, addr, path string) error {
+	return c.call(ctx, http.MethodOptions, addr, path, "", nil, nil)
+}
+
+// CheckToken asks a port for browsers whether a token could join, as a page does while its person looks at the preview.
+func (c *Client) CheckToken(ctx context.Context, addr, token string) error {
+	return c.call(ctx, http.MethodGet, addr, "/v1/hello", token, nil, nil)
+}

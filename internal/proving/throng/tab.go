@@ -1,0 +1,146 @@
+package throng
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+// These are the page's, from clients/web/src.
+const (
+	warmEvery              = 8 * time.Second
+	promptWithin, heldWith = 5 * time.Second, 25 * time.Second
+	submitWithin           = 20 * time.Second
+	submitHedge            = 1500 * time.Millisecond
+	firstResubmit, lastOne = 100 * time.Millisecond, 3 * time.Second
+)
+
+// A tab is to the coordinators what a browser's is. It has one connection to each, which all its requests share and only the coordinator closes.
+// It resumes its TLS sessions, asks leave before it sends a token to a new path, and never learns why a connection failed.
+type tab struct {
+	site    *Site
+	token   string
+	client  *client.Client
+	origins []origin
+	// nearest is the coordinator that the page would greet first.
+	nearest atomic.Int32
+}
+
+type origin struct {
+	// connecting is held until a request has its connection. Before that, the next would open another.
+	connecting sync.Mutex
+	// allowed says that the browser has leave to send Hellos.
+	allowed atomic.Bool
+}
+
+// newTab checks no certificate, since a load sends only tokens of its own making, to a cluster that was made for it.
+func (s *Site) newTab(token string, dial client.Dialer) *tab {
+	config := &tls.Config{
+		InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519},
+		ClientSessionCache: tls.NewLRUClientSessionCache(len(s.config.Web)),
+	}
+	t := &tab{site: s, token: token, client: client.ForPage(config, dial), origins: make([]origin, len(s.config.Web))}
+	t.nearest.Store(rand.Int32N(int32(len(t.origins))))
+	return t
+}
+
+// fetch makes one request, after a preflight unless the browser has leave already.
+func (t *tab) fetch(ctx context.Context, within time.Duration, to int, path string, allowed *atomic.Bool, send func(ctx context.Context, addr string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	o, addr := &t.origins[to], t.site.config.Web[to]
+	o.connecting.Lock()
+	connected := sync.OnceFunc(o.connecting.Unlock)
+	defer connected()
+	ctx = httptrace.WithClientTrace(asPage(ctx), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected() }})
+	if !allowed.Load() {
+		if err := t.client.Preflight(ctx, addr, path); err != nil {
+			return errors.New(err.Error()) // a page is told nothing of that
+		}
+		allowed.Store(true)
+	}
+	return send(ctx, addr)
+}
+
+func asPage(ctx context.Context) context.Context { return client.AsPage(ctx, "https://load.invalid") }
+
+func (t *tab) hello(ctx context.Context, to int, h meet.Hello) (w meet.Welcome, _ error) {
+	within := promptWithin
+	if h.Wait {
+		within = heldWith
+	}
+	err := t.fetch(ctx, within, to, "/v1/hello", &t.origins[to].allowed, func(ctx context.Context, addr string) (err error) {
+		w, err = t.client.Hello(ctx, addr, t.token, h)
+		return err
+	})
+	return w, err
+}
+
+func (t *tab) checkToken(ctx context.Context, to int) error {
+	return t.fetch(ctx, warmEvery, to, "/v1/hello", &t.origins[to].allowed, func(ctx context.Context, addr string) error {
+		return t.client.CheckToken(ctx, addr, t.token)
+	})
+}
+
+// preview returns once the page's person has looked at it for so long. Meanwhile the page keeps its connections warm.
+func (t *tab) preview(ctx context.Context, lasts time.Duration) {
+	for over := time.Now().Add(lasts); ; {
+		var answered atomic.Bool
+		for to := range t.origins {
+			go func() {
+				if t.checkToken(ctx, to) == nil && !answered.Swap(true) {
+					t.nearest.Store(int32(to))
+				}
+			}()
+		}
+		if !wait.For(ctx, min(time.Until(over), warmEvery)) || time.Until(over) <= 0 {
+			return
+		}
+	}
+}
+
+// deliver submits a report to one coordinator after another, until it is stored or ctx ends.
+func (t *tab) deliver(ctx context.Context, token string, r report.Report) error {
+	ctx, stored := context.WithCancelCause(ctx)
+	defer stored(nil)
+	errStored := errors.New("stored")
+	allowed, first := make([]atomic.Bool, len(t.origins)), rand.IntN(len(t.origins))
+	for turn := 0; ctx.Err() == nil; turn++ {
+		to, failed := (first+turn)%len(t.origins), make(chan error, 1)
+		go func() {
+			err := t.fetch(ctx, submitWithin, to, "/v1/reports/"+r.ID(), &allowed[to], func(ctx context.Context, addr string) error {
+				return t.client.Submit(ctx, addr, token, r)
+			})
+			if failed <- err; err == nil {
+				stored(errStored)
+			} else if client.Final(err) {
+				stored(err)
+			}
+		}()
+		var hint time.Duration
+		select {
+		case err := <-failed:
+			if errors.As(err, new(*client.Error)) {
+				hint = client.Hint(err)
+			}
+		case <-time.After(submitHedge):
+		case <-ctx.Done():
+		}
+		backoff := min(firstResubmit<<min(turn/2, 5), lastOne)
+		wait.For(ctx, max(backoff/2+rand.N(backoff), hint))
+	}
+	if err := context.Cause(ctx); err != errStored {
+		return err
+	}
+	return nil
+}
