@@ -44,6 +44,8 @@ type Listed struct {
 	ID     string          `json:"id"`
 	Stored time.Time       `json:"stored"`
 	Report json.RawMessage `json:"report,omitempty"`
+	// Next continues after this line. Only a listing of one cell has it.
+	Next string `json:"next,omitempty"`
 }
 
 // Page returns the listing from its start, or from after another page's Next.
