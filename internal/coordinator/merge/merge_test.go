@@ -19,8 +19,6 @@ type world struct {
 	*rand.Rand
 	now   time.Time
 	cells []*store
-	// read counts the lines that the cells have given.
-	read int
 }
 
 type store struct {
@@ -66,7 +64,7 @@ func (w *world) page(after string) client.Page {
 		if w.IntN(20) == 0 {
 			to = from + w.IntN(to-from+1)
 		}
-		pages[s.name], w.read = client.Page{Reports: s.lines[from:to], Next: fmt.Sprint(to), More: to < len(s.lines)}, w.read+to-from
+		pages[s.name] = client.Page{Reports: s.lines[from:to], Next: fmt.Sprint(to), More: to < len(s.lines)}
 	}
 	return Reports(cursor, pages)
 }
