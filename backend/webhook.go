@@ -54,6 +54,8 @@ type EventData struct {
 	From    time.Time `json:"from,omitzero"`
 	Until   time.Time `json:"until,omitzero"`
 	Message string    `json:"message,omitempty"`
+	// Cell is for EventsLost too, and is the one whose calls it is about. It is empty for cell 0.
+	Cell string `json:"cell,omitempty"`
 }
 
 const (

@@ -143,6 +143,8 @@ type Error struct {
 	RetryAfterMs int    `json:"retry_after_ms,omitempty"`
 	// ComeBackMs, from a coordinator that paces those whom it turns away, takes the place of RetryAfterMs and of any backoff.
 	ComeBackMs int `json:"come_back_ms,omitempty"`
+	// Ask is the host:port of the coordinator that a redirect is to.
+	Ask string `json:"ask,omitempty"`
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%d %s)", e.Message, e.Status, e.Reason) }
@@ -318,7 +320,9 @@ func (c *Client) open(ctx context.Context, method, addr, path, token string, bod
 	for detour := 0; ; detour++ {
 		var used net.Conn
 		answer, err := c.openOnce(noting(ctx, &used), method, addr, path, token, body)
-		if !isUnavailable(err) || detour == mostDetours || !c.leave(ctx, addr, used) {
+		if to := redirected(err); to != "" && method == http.MethodGet { // its certificate is checked as any other's
+			return c.openOnce(ctx, method, to, path, token, body)
+		} else if !isUnavailable(err) || detour == mostDetours || !c.leave(ctx, addr, used) {
 			return answer, err
 		}
 	}

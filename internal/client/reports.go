@@ -53,7 +53,7 @@ func (c *Client) Page(ctx context.Context, addr, token, after string, full bool)
 	return c.Search(ctx, addr, token, after, full, nil)
 }
 
-// Search is Page for the reports that match a filter: party, since and until. A page may have none, and More.
+// Search is Page for the reports that match a filter: party, since, until and cell. A page may have none, and More.
 func (c *Client) Search(ctx context.Context, addr, token, after string, full bool, filter url.Values) (p Page, err error) {
 	query := url.Values{"after": {after}}
 	maps.Copy(query, filter)
@@ -91,9 +91,18 @@ func (c *Client) List(ctx context.Context, addr, token string) ([]string, error)
 	return ids, nil
 }
 
-// Backup copies the whole store to w.
+// Backup copies the whole store to w, if the cluster is one cell.
 func (c *Client) Backup(ctx context.Context, addr, token string, w io.Writer) error {
-	body, err := c.open(ctx, http.MethodGet, addr, "/v1/backup", token, nil)
+	return c.download(ctx, addr, "/v1/backup", token, w)
+}
+
+// BackupOf copies one cell's store to w.
+func (c *Client) BackupOf(ctx context.Context, addr, token, cell string, w io.Writer) error {
+	return c.download(ctx, addr, "/v1/backup?cell="+url.QueryEscape(cell), token, w)
+}
+
+func (c *Client) download(ctx context.Context, addr, path, token string, w io.Writer) error {
+	body, err := c.open(ctx, http.MethodGet, addr, path, token, nil)
 	if err != nil {
 		return err
 	}

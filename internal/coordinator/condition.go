@@ -110,5 +110,6 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 
 // fleet asks every coordinator, this one too, as `harborline status` does.
 func (s *server) fleet(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
-	return overview.Gather(r.Context(), s.asker, s.peers, ""), nil
+	addrs, cells := s.everyPeer()
+	return overview.Gather(r.Context(), s.asker, addrs, "", cells...), nil
 }

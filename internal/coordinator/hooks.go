@@ -27,7 +27,7 @@ const (
 // openWebhooks is for a coordinator with no receiver too, since it may lead others that have one.
 func (s *server) openWebhooks(c Config) (err error) {
 	s.hooks, err = webhooks.Open(webhooks.Config{
-		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
+		Cell: onWire(s.cells.Cell()), URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
 		Outbox: s.cell, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
 		Findings:  func() roster.Findings { return cell.Read(s.cell, (*roster.State).Findings) },
 		Retention: s.retention, ID: s.id, Coordinators: len(s.peers),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/merge"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
@@ -38,7 +39,11 @@ func (s *server) listReports(w http.ResponseWriter, r *http.Request) (any, *refu
 
 func (s *server) pageOfReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var after cursor
-	if text := r.FormValue("after"); text != "" && text != "0" {
+	text := r.FormValue("after")
+	if byCell, err := merge.ParseCursor(text); err == nil && merge.IsMerged(text) { // it is from a listing of several cells
+		text = byCell[s.cells.Cell()]
+	}
+	if text != "" && text != "0" {
 		if _, err := fmt.Sscanf(text, cursorFormat, &after.position, &after.sum); err != nil || after.String() != text {
 			return nil, malformed(errors.New("after must be another page's next"))
 		}
@@ -68,17 +73,23 @@ func (s *server) pageOfReports(_ http.ResponseWriter, r *http.Request) (any, *re
 	} else if err != nil {
 		return nil, unavailable(err)
 	}
-	page, full := client.Page{Reports: []client.Listed{}, More: more}, r.FormValue("full") == "true"
+	page, full := client.Page{Reports: []client.Listed{}, More: more}, inFull(r)
+	ofOneCell := r.Form.Has(cellParam)
 	for _, rec := range records {
 		line := client.Listed{ID: rec.ID, Stored: time.UnixMilli(rec.Stored).UTC()}
 		if full {
 			line.Report = rec.Body
+		}
+		if ofOneCell {
+			line.Next = cursorAt(rec).String()
 		}
 		page.Reports = append(page.Reports, line)
 	}
 	page.Next = after.String()
 	return page, nil
 }
+
+func inFull(r *http.Request) bool { return r.FormValue("full") == "true" }
 
 // pageAfter reads the cursor's own report too, to see that it is still there. If it has expired, so has all that could be skipped.
 func (s *server) pageAfter(ctx context.Context, after cursor) (archive.Page, error) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/coordinator/forward"
@@ -22,44 +24,64 @@ import (
 // copyBuffer holds most Welcomes whole.
 const copyBuffer = 4 << 10
 
-// A leg reads what is needed to forward a request, once it has had its turn. done, if set, is called when the answer has been sent.
-type leg func(w http.ResponseWriter, r *http.Request) (body []byte, done func(), _ *refusal)
+// A leg reads what is needed to forward a request to a cell, once it has had its turn. done, if set, is called when the answer has been sent.
+type leg func(w http.ResponseWriter, r *http.Request, cell string) (body []byte, done func(), _ *refusal)
 
 // atHome runs a handler for the calls of this cell, and forwards the rest.
-func (s *server) atHome(read leg, h handler) handler {
+func (s *server) atHome(read leg, h handler) handler { return s.routed(s.homeOfCall, read, h) }
+
+// inCell forwards a request whose ?cell= names another.
+func (s *server) inCell(read leg, h handler) handler { return s.routed(s.namedCell, read, h) }
+
+func (s *server) routed(find func(*http.Request) (string, *refusal), read leg, h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-		home, err := s.homeOfRequest(r)
-		if err == nil && home == s.cells.Cell() {
+		home, lost := find(r)
+		if lost == nil && home == s.cells.Cell() {
 			return h(w, r)
 		}
-		body, done, refused := read(w, r)
+		body, done, refused := read(w, r, home)
 		if done != nil {
 			defer done()
 		}
-		switch {
-		case refused != nil:
+		if refused = cmp.Or(refused, lost); refused != nil {
 			return nil, refused
-		case err != nil:
-			return nil, elsewhere(err)
-		case forwarded(r):
-			return nil, elsewhere(fmt.Errorf("the coordinators' maps of cells differ: this call is of cell %q here", home))
+		} else if forwarded(r) {
+			return nil, elsewhere(fmt.Errorf("the coordinators' maps of cells differ: this is for cell %q here", home))
 		}
 		return nil, s.forward(w, r, home, body)
 	}
 }
 
-func (s *server) homeOfRequest(r *http.Request) (string, error) {
-	if s.cells.Map() == nil && !s.lacksMap() {
+func (s *server) homeOfCall(r *http.Request) (string, *refusal) {
+	m := s.cells.Map()
+	if m == nil && s.staleMap() == nil {
 		return s.cells.Cell(), nil
-	} else if call := r.PathValue("call"); call != "" {
-		call, _, _ = strings.Cut(call, "/") // as a report's id is read
-		return s.homeOf(call)
 	}
-	claims, err := auth.Peek(bearer(r)) // its own cell checks it
-	if err != nil || claims.Call == "" {
-		return s.cells.Cell(), nil // any cell can refuse that
+	call, _, _ := strings.Cut(r.PathValue("call"), "/") // as a report's id is read
+	if call == "" {
+		claims, _ := auth.Peek(bearer(r)) // its own cell checks it
+		call = claims.Call
 	}
-	return s.homeOf(claims.Call)
+	if m == nil && backend.LabelOf(call) != "" {
+		return "", elsewhere(errNoMap)
+	} else if m == nil || call == "" { // any cell can refuse a token with no call
+		return s.cells.Cell(), nil
+	}
+	home, err := m.Home(call)
+	if err != nil {
+		return "", elsewhere(err)
+	}
+	return home, nil
+}
+
+func (s *server) namedCell(r *http.Request) (string, *refusal) {
+	query := r.URL.Query()
+	if !query.Has(cellParam) {
+		return s.cells.Cell(), nil
+	} else if err := backend.CheckCellName(query.Get(cellParam)); err != nil {
+		return "", malformed(err)
+	}
+	return query.Get(cellParam), nil
 }
 
 // elsewhere is for a call whose cell cannot be asked. It is never a 404, since the call may well be there.
@@ -81,7 +103,7 @@ func (s *server) charge(r *http.Request) *refusal {
 
 // bare is the leg of a request with no body.
 func (s *server) bare(rank admission.Rank) leg {
-	return func(_ http.ResponseWriter, r *http.Request) ([]byte, func(), *refusal) {
+	return func(_ http.ResponseWriter, r *http.Request, _ string) ([]byte, func(), *refusal) {
 		if refused := s.awaitTurn(r, rank, 0); refused != nil {
 			return nil, nil, refused
 		}
@@ -89,7 +111,7 @@ func (s *server) bare(rank admission.Rank) leg {
 	}
 }
 
-func (s *server) helloLeg(w http.ResponseWriter, r *http.Request) ([]byte, func(), *refusal) {
+func (s *server) helloLeg(w http.ResponseWriter, r *http.Request, _ string) ([]byte, func(), *refusal) {
 	body, refused := readBody(w, r, maxHello)
 	if refused != nil {
 		return nil, nil, refused
@@ -102,8 +124,8 @@ func (s *server) helloLeg(w http.ResponseWriter, r *http.Request) ([]byte, func(
 	return body, nil, s.charge(r)
 }
 
-func (s *server) reportLeg(w http.ResponseWriter, r *http.Request) ([]byte, func(), *refusal) {
-	if _, _, refused := s.bare(admission.Report)(w, r); refused != nil {
+func (s *server) reportLeg(w http.ResponseWriter, r *http.Request, cell string) ([]byte, func(), *refusal) {
+	if _, _, refused := s.bare(admission.Report)(w, r, cell); refused != nil {
 		return nil, nil, refused
 	}
 	return s.readReport(w, r)
@@ -113,12 +135,12 @@ func (s *server) reportLeg(w http.ResponseWriter, r *http.Request) ([]byte, func
 func (s *server) forward(w http.ResponseWriter, r *http.Request, home string, body []byte) *refusal {
 	ctx, cancel := s.untilStopping(r.Context())
 	defer cancel()
-	s.metrics.forwarded.WithLabelValues(home).Inc()
 	resp, err := s.cells.forwarder.Do(ctx, home, forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Header: s.onBehalfOf(r), Body: body})
 	if err != nil {
 		return elsewhere(err)
 	}
 	defer resp.Body.Close()
+	s.metrics.forwarded.WithLabelValues(home).Inc()
 	for _, name := range []string{"Content-Type", "Retry-After", "Cache-Control", storedHeader} {
 		if value := resp.Header.Get(name); value != "" {
 			w.Header().Set(name, value)

@@ -10,22 +10,51 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
-func (r *reportReader) backup(ctx context.Context, args []string) error {
-	path, err := fileBehind(args[0])
-	if err != nil {
+// backup writes a file for each cell, and goes on past one that is away.
+func (r *reportReader) backup(ctx context.Context, args []string) (all error) {
+	if _, err := fileBehind(args[0]); err != nil {
 		return err
 	}
 	r.addrs = newFirst(ctx, r.addrs, r.client.Status)
+	if r.cell != "" {
+		return r.backupCell(ctx, r.cell, args[0])
+	}
+	cells, err := r.cells(ctx)
+	if err != nil {
+		return err
+	} else if len(cells) == 1 {
+		return r.backupCell(ctx, cells[0], args[0])
+	}
+	for _, cell := range cells {
+		path := args[0]
+		if cell != backend.FirstCell {
+			path += ".cell-" + cell
+		}
+		if err := r.backupCell(ctx, cell, path); err != nil {
+			all = errors.Join(all, fmt.Errorf("cell %s is not backed up: %w", cell, err))
+		} else {
+			fmt.Fprintf(r.out, "Cell %s is in %s\n", cell, path)
+		}
+	}
+	return all
+}
+
+func (r *reportReader) backupCell(ctx context.Context, cell, path string) error {
+	path, err := fileBehind(path)
+	if err != nil {
+		return err
+	}
 	return r.ask(ctx, func(_ context.Context, addr string) error {
 		return saveBackup(path, func(to io.Writer) error {
 			ctx, cancel := r.progress.within(ctx, stalledAfter)
 			defer cancel()
-			return r.client.Backup(ctx, addr, r.token, to)
+			return r.client.BackupOf(ctx, addr, r.token, cell, to)
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
@@ -96,6 +97,9 @@ func coordinatorCommand() *cobra.Command {
 func (f *coordinatorFlags) complete() (err error) {
 	if f.Store.Peers, err = client.ParseURL(strings.Join(f.Store.Peers, ",")); err != nil {
 		return err
+	}
+	if f.Cell != "" && f.Cell != backend.FirstCell && f.bucket != "" { // so that every cell may be given the same
+		f.bucket = strings.TrimRight(f.bucket, "/") + "/cell-" + f.Cell
 	}
 	if f.bucket != "" {
 		if f.Store.Bucket, err = sealed.Open(f.bucket); err != nil {

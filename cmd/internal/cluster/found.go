@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/coordinator"
 	"github.com/harborline/harborline/internal/coordinator/reports"
@@ -54,11 +55,15 @@ func restore(cmd *cobra.Command, dir string, size int) (string, error) {
 		return "", err
 	}
 	defer f.Close()
-	n, err := reports.Restore(dir, size, f)
+	n, cell, err := coordinator.Restore(dir, size, f)
 	if err != nil {
 		return "", fmt.Errorf("restoring %s: %w", f.Name(), err)
 	}
-	return fmt.Sprintf("Restored %d reports, counting any that are sealed. Start this coordinator, and the others with empty folders.", n), nil
+	done := fmt.Sprintf("Restored %d reports, counting any that are sealed. Start this coordinator, and the others with empty folders.", n)
+	if cell != backend.FirstCell {
+		done += fmt.Sprintf(" They are of cell %s: leave the other cells running.", cell)
+	}
+	return done, nil
 }
 
 func acceptLossCommand() *cobra.Command {

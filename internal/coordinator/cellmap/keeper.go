@@ -50,16 +50,29 @@ func (r record) save(dir string) error {
 	return durable.WriteFile(filepath.Join(dir, recordFile), text)
 }
 
-// Mark makes a data folder a cell's, as when that cell's backup is restored into it.
-func Mark(dir, cell string) error { return record{Cell: cell}.save(dir) }
+// CellOf returns the cell of a data folder that has been used.
+func CellOf(dir string) (string, error) {
+	r, err := readRecord(dir)
+	return cmp.Or(r.Cell, backend.FirstCell), err
+}
+
+// Forget is for a data folder that has not.
+func Forget(dir string) error { return os.RemoveAll(filepath.Join(dir, recordFile)) }
+
+// ForBackup yields the file by which a backup names its cell. One of a coordinator with no map has none.
+func (k *Keeper) ForBackup(yield func(name string, text []byte) bool) {
+	if r := k.current.Load(); r.Map != nil {
+		text, _ := json.Marshal(r)
+		yield(recordFile, text)
+	}
+}
 
 // A Keeper has one coordinator's map. Only one goroutine may call Reload.
 type Keeper struct {
 	file, dir string
-	record    record
+	current   atomic.Pointer[record]
 	// taken is the text of the map.
-	taken   []byte
-	current atomic.Pointer[backend.CellMap]
+	taken []byte
 }
 
 // Open takes the name of the coordinator's cell, or none for cell 0, and whether its data folder has been used.
@@ -76,8 +89,8 @@ func Open(name, file, dir string, used bool) (*Keeper, error) {
 	if r.Cell = cmp.Or(r.Cell, name); r.Cell != name {
 		return nil, fmt.Errorf("the folder %s is of cell %q, and this coordinator is of cell %q: mend --cell or --data", dir, r.Cell, name)
 	}
-	k := &Keeper{file: file, dir: dir, record: r}
-	k.current.Store(r.Map)
+	k := &Keeper{file: file, dir: dir}
+	k.current.Store(&r)
 	if _, err := k.Reload(); err != nil && k.Map() == nil {
 		return nil, err
 	}
@@ -85,10 +98,10 @@ func Open(name, file, dir string, used bool) (*Keeper, error) {
 }
 
 // Cell is the name of the coordinator's own.
-func (k *Keeper) Cell() string { return k.record.Cell }
+func (k *Keeper) Cell() string { return k.current.Load().Cell }
 
 // Map returns nil if the coordinator has never had one. It must not be changed.
-func (k *Keeper) Map() *backend.CellMap { return k.current.Load() }
+func (k *Keeper) Map() *backend.CellMap { return k.current.Load().Map }
 
 // Reload takes the file if it has changed. After an error the last map still holds.
 func (k *Keeper) Reload() (changed bool, err error) {
@@ -122,17 +135,18 @@ func (k *Keeper) take(m *backend.CellMap) (changed bool, _ error) {
 	}
 	homes := map[string][]string{"": m.Plain}
 	maps.Copy(homes, m.Labels)
-	for _, label := range slices.Sorted(maps.Keys(k.record.Homes)) {
-		was := k.record.Homes[label]
+	known := k.current.Load().Homes
+	for _, label := range slices.Sorted(maps.Keys(known)) {
+		was := known[label]
 		if is, has := homes[label]; has && !slices.Equal(is, was) {
 			return false, fmt.Errorf("the cells of %q were %v, and cannot change, since its calls are there: add a new label", cmp.Or(label, "plain"), was)
 		}
 		homes[label] = was
 	}
-	if err := (record{k.Cell(), m, homes}).save(k.dir); err != nil {
+	next := record{k.Cell(), m, homes}
+	if err := next.save(k.dir); err != nil {
 		return false, err
 	}
-	k.record.Map, k.record.Homes = m, homes
-	k.current.Store(m)
+	k.current.Store(&next)
 	return true, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -53,13 +54,13 @@ type Feed struct {
 	// lines are the last one, and the recent ones with removals. next is closed when there is another.
 	lines []line
 	next  chan struct{}
-	// followed is when a line was last sent to anyone.
-	followed time.Time
+	// followed has when a line was last sent to each cell.
+	followed map[string]time.Time
 }
 
 // NewFeed takes the name of the coordinator's cell.
 func NewFeed(cell string) *Feed {
-	f := &Feed{cell: cell, wanted: make(chan struct{}), next: make(chan struct{})}
+	f := &Feed{cell: cell, wanted: make(chan struct{}), next: make(chan struct{}), followed: map[string]time.Time{}}
 	f.want = sync.OnceFunc(func() { close(f.wanted) })
 	return f
 }
@@ -67,11 +68,12 @@ func NewFeed(cell string) *Feed {
 // Want begins the keeping of removals, for followers that have yet to ask.
 func (f *Feed) Want() { f.want() }
 
-// Followed reports whether a coordinator of another cell has lately listened.
-func (f *Feed) Followed() bool {
+// Followers returns the cells that have lately listened.
+func (f *Feed) Followers() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.followed) < backlogFor
+	maps.DeleteFunc(f.followed, func(_ string, at time.Time) bool { return time.Since(at) > firstBeatWithin })
+	return slices.Collect(maps.Keys(f.followed))
 }
 
 // Add takes the notifications of a removal.
@@ -113,14 +115,14 @@ func (f *Feed) append(l line) {
 	f.next = make(chan struct{})
 }
 
-func (f *Feed) after(seq int64) ([]line, <-chan struct{}) {
+func (f *Feed) after(seq int64, follower string) ([]line, <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n := len(f.lines); n > 0 && seq > f.lines[n-1].seq { // it is from an earlier run, whose date was later
 		seq = 0
 	}
 	i, _ := slices.BinarySearchFunc(f.lines, seq+1, func(l line, seq int64) int { return cmp.Compare(l.seq, seq) })
-	f.followed = time.Now()
+	f.followed[follower] = time.Now()
 	return slices.Clone(f.lines[i:]), f.next
 }
 
@@ -129,7 +131,7 @@ func (f *Feed) Stream(w http.ResponseWriter, r *http.Request, stopping <-chan st
 	f.Want()
 	seq, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
 	for {
-		lines, next := f.after(seq)
+		lines, next := f.after(seq, r.URL.Query().Get("from"))
 		for _, l := range lines {
 			w.Write(l.text) // Flush has the error
 			seq = l.seq

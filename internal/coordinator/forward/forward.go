@@ -78,7 +78,7 @@ func (f *Forwarder) SetMap(m *backend.CellMap) {
 
 func (f *Forwarder) follow(cell, addr string) *member {
 	ctx, stop := context.WithCancel(context.Background())
-	m := &member{cell: cell, addr: addr, client: f.config.Client(), stop: stop}
+	m := &member{cell: cell, addr: addr, follower: f.config.Cell, client: f.config.Client(), stop: stop}
 	m.state.Store(&state{err: errUnheard})
 	f.running.Go(func() { m.follow(ctx, f.hear) })
 	return m
@@ -156,6 +156,15 @@ func (f *Forwarder) Do(ctx context.Context, cell string, r Request) (*http.Respo
 		tried, failure = append(tried, m), fmt.Errorf("coordinator %s: %w", m.addr, err)
 	}
 	return nil, ctx.Err()
+}
+
+// Best returns the place in its cell of the member to send a client to. If none is heard, the client may yet reach any.
+func (f *Forwarder) Best(cell string) int {
+	members := (*f.cells.Load())[cell]
+	if m, _ := f.best(members, nil); m != nil {
+		return slices.Index(members, m)
+	}
+	return f.config.ID
 }
 
 func (f *Forwarder) best(members, tried []*member) (best *member, its *state) {

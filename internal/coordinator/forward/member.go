@@ -23,9 +23,11 @@ const (
 // A member is a coordinator of another cell.
 type member struct {
 	cell, addr string
-	client     *client.Client
-	stop       context.CancelFunc
-	state      atomic.Pointer[state]
+	// follower is the cell that asks.
+	follower string
+	client   *client.Client
+	stop     context.CancelFunc
+	state    atomic.Pointer[state]
 }
 
 // A state is what its feed last showed. While it is heard, that lasts as long as a context. Otherwise err says why not.
@@ -69,7 +71,7 @@ func (m *member) read(ctx context.Context, seq *int64, hear func(beat)) error {
 	defer cancel(nil)
 	silence := time.AfterFunc(firstBeatWithin, func() { cancel(errSilent) })
 	defer silence.Stop()
-	resp, err := m.send(ctx, Request{Method: http.MethodPost, URI: fmt.Sprint(FeedPath, "?after=", *seq)})
+	resp, err := m.send(ctx, Request{Method: http.MethodPost, URI: fmt.Sprint(FeedPath, "?from=", m.follower, "&after=", *seq)})
 	if err != nil {
 		return err
 	}

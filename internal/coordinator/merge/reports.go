@@ -17,9 +17,12 @@ type Cursor map[string]string
 // Neither mark is in a cell's name or its cursor, or needs escaping in a URL.
 const nameMark, cellMark = ".", "_"
 
+// IsMerged tells a Cursor's text from one cell's own.
+func IsMerged(text string) bool { return strings.Contains(text, nameMark) }
+
 // ParseCursor takes one from before there were cells for cell 0's.
 func ParseCursor(text string) (Cursor, error) {
-	if !strings.Contains(text, nameMark) {
+	if !IsMerged(text) {
 		return Cursor{backend.FirstCell: text}, nil
 	}
 	c := Cursor{}

@@ -46,7 +46,7 @@ func (s *Sender) post(ctx context.Context, e backend.Event) bool {
 			return false
 		}
 	}
-	err := s.byAnyRoute(ctx, e)
+	err := s.byAnyRoute(ctx, inCell(e, s.config.Cell))
 	if err == nil {
 		s.Delivered.Add(1)
 		return true

@@ -43,6 +43,14 @@ func lostEvent(name string, from, until time.Time, message string) backend.Event
 	return e
 }
 
+// inCell has a notice of a loss name its cell, in its id too: two cells may lose the same seconds. Every other event is of a call.
+func inCell(e backend.Event, cell string) backend.Event {
+	if e.Type == backend.EventsLost && cell != "" {
+		e.ID, e.Data.Cell = newEvent(e.Type, e.Timestamp, backend.EventData{Call: cell, Stay: e.ID}).ID, cell
+	}
+	return e
+}
+
 func seconds(t time.Duration) int64 { return int64(t / time.Second) }
 
 func kindOf(e roster.Event) string {

@@ -41,6 +41,8 @@ type Outbox interface {
 
 // Config describes one coordinator's webhooks.
 type Config struct {
+	// Cell is the coordinator's, and empty for cell 0.
+	Cell string
 	// URL is empty if this coordinator has no receiver. Another may.
 	URL    string
 	Secret backend.WebhookSecret

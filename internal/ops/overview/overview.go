@@ -34,15 +34,20 @@ type Fleet struct {
 // A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two,
 // and otherwise says why it cannot use the object storage, if it cannot.
 type Coordinator struct {
-	Addr  string `json:"addr"`
+	Addr string `json:"addr"`
+	// Cell is set if there is a map of them.
+	Cell  string `json:"cell,omitempty"`
 	State string `json:"state"`
 	Why   string `json:"why,omitempty"`
 	// Troubles are what an operator must mend there, though it carries on.
 	Troubles []string `json:"troubles,omitempty"`
 	// Refusal is set if it would not show its table to this token.
-	Refusal  error `json:"-"`
-	table    []table.Entry
-	trust    string
+	Refusal error `json:"-"`
+	table   []table.Entry
+	trust   string
+	// cells stands for its map, and away are those that it does not hear.
+	cells    string
+	away     []string
 	secrets  map[string]string
 	id, size int
 	// dialled is where the operator reached it, if Addr is what its peers know it by.
@@ -84,7 +89,8 @@ type Relay struct {
 }
 
 // Gather asks all the coordinators at once. It needs an operator's token, or a node's client.
-func Gather(ctx context.Context, c *client.Client, addrs []string, token string) Fleet {
+// It may be given the cell that each ought to be of.
+func Gather(ctx context.Context, c *client.Client, addrs []string, token string, cells ...string) Fleet {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	answers := make([]Coordinator, len(addrs))
@@ -93,6 +99,9 @@ func Gather(ctx context.Context, c *client.Client, addrs []string, token string)
 		asking.Go(func() { answers[i] = ask(ctx, c, addr, token) })
 	}
 	asking.Wait()
+	for i, cell := range cells {
+		answers[i].expect(cell)
+	}
 	return combine(answers)
 }
 
@@ -100,6 +109,7 @@ func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator 
 	answer := Coordinator{Addr: addr, State: "ready"}
 	status, err := c.Status(ctx, addr)
 	answer.id, answer.size, answer.secrets = status.ID, status.Size, status.Secrets
+	answer.Cell, answer.cells, answer.away = status.Cell, status.Map, status.Away
 	if answer.Troubles, answer.trust = status.Troubles, status.Trust; err == nil {
 		answer.table, err = c.Relays(ctx, addr, token)
 	}
@@ -134,7 +144,7 @@ func combine(coordinators []Coordinator) Fleet {
 	if i := slices.IndexFunc(answered, func(c Coordinator) bool { return c.trust != answered[0].trust }); i > 0 {
 		trouble("coordinators %s and %s trust different keys or relays: give every one the same trust files", answered[0].Addr, answered[i].Addr)
 	}
-	f.Troubles = append(f.Troubles, secretsDiffer(coordinators)...)
+	f.Troubles = slices.Concat(f.Troubles, secretsDiffer(coordinators), cellTroubles(answered))
 	f.Advice = table.ClockAdvice(relays)
 	for _, e := range relays {
 		if n := len(f.Regions); n == 0 || f.Regions[n-1].Name != e.Region {

@@ -51,7 +51,7 @@ function draw({coordinators, regions, troubles, notes, advice}) {
     [some(relays, ["silent"]), "relays heard"], [some(coordinators, ["not ready", "unreachable"]), "coordinators ready"],
   ].map(([figure, what]) => el("div", "card", el("b", "", figure), el("span", "dim", what))));
   $("coordinators").replaceChildren(...coordinators.map(c =>
-    el("div", "card", el("div", "head", c.addr, state(c.state)), el("div", "dim", c.why ?? ""))));
+    el("div", "card", el("div", "head", c.cell ? `${c.addr} in cell ${c.cell}` : c.addr, state(c.state)), el("div", "dim", c.why ?? ""))));
   $("regions").replaceChildren(...regions.map(regionCard));
 }
 

@@ -15,6 +15,9 @@ func (f Fleet) Print(w io.Writer) {
 		if c.Why != "" {
 			c.State += ": " + printable(c.Why)
 		}
+		if c.Cell != "" {
+			c.Addr += " in cell " + printable(c.Cell)
+		}
 		fmt.Fprintf(t, "%s\t%s\n", c.Addr, c.State)
 	}
 	fmt.Fprintln(t, "\nREGION\tRELAY\tADDRESS\tSEATS\tHEALTH\tSTATE\tBUDGET\tBROWSERS")

@@ -6,22 +6,33 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/client"
 )
+
+// A member is a coordinator, by whatever address.
+type member struct {
+	cell string
+	id   int
+}
 
 // Survey is Gather for an operator, whose addresses may leave some coordinators out. One that answers is then asked about all of them.
 func Survey(ctx context.Context, c *client.Client, addrs []string, token string) Fleet {
 	own := Gather(ctx, c, addrs, token)
 	var answered, silent []Coordinator
-	seen, size := map[int]string{}, 0
+	seen, size, mapped := map[member]string{}, 0, false
 	for _, each := range own.Coordinators {
 		if each.State == "unreachable" {
 			silent = append(silent, each)
 		} else {
-			answered, seen[each.id], size = append(answered, each), each.Addr, max(size, each.size)
+			answered, size = append(answered, each), max(size, each.size)
+			seen[member{cmp.Or(each.Cell, backend.FirstCell), each.id}] = each.Addr
+		}
+		if each.cells != "" && each.State != "unreachable" { // only one with the map knows of all
+			mapped, answered[0], answered[len(answered)-1] = true, each, answered[0]
 		}
 	}
-	if len(answered) == 0 || size > 0 && len(seen)+len(silent) >= size {
+	if whole := size > 0 && len(seen)+len(silent) >= size; len(answered) == 0 || whole && !mapped {
 		return own
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
@@ -32,8 +43,10 @@ func Survey(ctx context.Context, c *client.Client, addrs []string, token string)
 		own.Troubles = append(own.Troubles, own.Unknown)
 		return own
 	}
-	for id := range all.Coordinators {
-		all.Coordinators[id].dialled = seen[id]
+	ids := map[string]int{}
+	for i, each := range all.Coordinators {
+		all.Coordinators[i].dialled = seen[member{cmp.Or(each.Cell, backend.FirstCell), ids[each.Cell]}]
+		ids[each.Cell]++
 	}
 	for _, each := range silent {
 		if !slices.ContainsFunc(all.Coordinators, func(o Coordinator) bool { return o.Addr == each.Addr && !o.Ready() }) {

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,5 +44,24 @@ func TestPartiesTalkAreRemovedAndReportThroughTheWrongCells(t *testing.T) {
 	hangUp(t, anna, bob)
 	if found, err := cluster.Client.Call(ctx, addr, operator, call); len(found.Reports) != 2 {
 		t.Errorf("stored %+v: %v", found, err)
+	}
+
+	run := func(args ...string) string {
+		out, err := exec.Command(localtest.Build(t, "harborlined", ""), append(args, "--url", addr, "--token", operator)...).CombinedOutput()
+		if err != nil {
+			t.Errorf("%v: %v: %s", args, err, out)
+		}
+		return string(out)
+	}
+	if out := run("status"); strings.Count(out, " in cell ") != len(cluster.Coordinators) {
+		t.Errorf("status shows %s", out)
+	}
+	if out := run("reports", "export"); strings.Count(out, "\n") != 2 {
+		t.Errorf("exported %s", out)
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	run("reports", "backup", backup)
+	if files, _ := filepath.Glob(backup + "*"); len(files) != 3 {
+		t.Errorf("backed up to %v", files)
 	}
 }
