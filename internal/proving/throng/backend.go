@@ -25,14 +25,19 @@ type Backend struct {
 	coordinators    []string
 	calls, operator string
 	client          http.Client
+	directory       directory
+	anyCell         float64
 }
 
 // NewBackend returns one, which must be closed.
 func NewBackend(c Config) (b *Backend, err error) {
-	b = &Backend{coordinators: c.Coordinators}
+	b = &Backend{coordinators: c.Coordinators, anyCell: c.AnyCell}
 	b.client = http.Client{Timeout: askPatience, Transport: &http.Transport{TLSClientConfig: c.Keys.Pin.ClientTLS(auth.Coordinator), ForceAttemptHTTP2: true, MaxConnsPerHost: 4}}
 	if b.calls, err = c.Keys.Sign(backend.Claims{Scope: backend.Calls}, fmt.Sprint("load-", rand.Uint32()), time.Now(), tokenLife); err == nil {
 		b.operator, err = c.Keys.OperatorToken("load", time.Now(), tokenLife)
+	}
+	if err == nil {
+		b.directory, err = askDirectory(c, b.operator)
 	}
 	return b, err
 }
@@ -60,10 +65,11 @@ func (b *Backend) ask(ctx context.Context, coordinator int, method, path, token 
 	return body, err
 }
 
-// insist asks one coordinator after another.
-func (b *Backend) insist(ctx context.Context, method, path string) ([]byte, error) {
-	for turn := rand.N(len(b.coordinators)); ; turn++ {
-		body, err := b.ask(ctx, turn%len(b.coordinators), method, path, b.calls)
+// insist asks one of a call's coordinators after another.
+func (b *Backend) insist(ctx context.Context, call, method, path string) ([]byte, error) {
+	given := b.given(call)
+	for turn := rand.N(len(given)); ; turn++ {
+		body, err := b.ask(ctx, given[turn%len(given)], method, path, b.calls)
 		if err == nil || client.Final(err) || !wait.For(ctx, max(askAgain, client.Hint(err))) {
 			return body, err
 		}
@@ -72,7 +78,7 @@ func (b *Backend) insist(ctx context.Context, method, path string) ([]byte, erro
 
 // End ends a call, and returns once that is acknowledged.
 func (b *Backend) End(ctx context.Context, call string) error {
-	_, err := b.insist(ctx, http.MethodDelete, fmt.Sprintf("/v1/live/%s?as_of=%d", call, time.Now().Unix()))
+	_, err := b.insist(ctx, call, http.MethodDelete, fmt.Sprintf("/v1/live/%s?as_of=%d", call, time.Now().Unix()))
 	return err
 }
 
@@ -81,7 +87,7 @@ func (b *Backend) Live(ctx context.Context) (map[uint64]bool, error) {
 	stays := map[uint64]bool{}
 	for after, more := "", true; more; {
 		var page backend.LivePage
-		body, err := b.insist(ctx, http.MethodGet, "/v1/live?after="+after)
+		body, err := b.insist(ctx, "", http.MethodGet, "/v1/live?after="+after)
 		if err == nil {
 			err = json.Unmarshal(body, &page)
 		}

@@ -31,7 +31,10 @@ const wideLoopback = runtime.GOOS == "linux"
 
 // Config says which cluster to call.
 type Config struct {
+	// Coordinators are those of every cell.
 	Coordinators []string
+	// AnyCell is the share of parties and DELETEs that go to a cell at random, and not to their call's.
+	AnyCell float64
 	// Keys are the whole key folder's, which sign tokens.
 	Keys *auth.Keys `json:"-"`
 	// Browsers is the share of parties that cannot watch by UDP.

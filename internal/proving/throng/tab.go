@@ -28,7 +28,7 @@ const (
 // A tab is to the coordinators what a browser's is. It has one connection to each, which all its requests share and only the coordinator closes.
 // It resumes its TLS sessions, asks leave before it sends a token to a new path, and never learns why a connection failed.
 type tab struct {
-	site    *Site
+	addrs   []string
 	token   string
 	client  *client.Client
 	origins []origin
@@ -44,12 +44,12 @@ type origin struct {
 }
 
 // newTab checks no certificate, since a load sends only tokens of its own making, to a cluster that was made for it.
-func (s *Site) newTab(token string, dial client.Dialer) *tab {
+func newTab(token string, dial client.Dialer, addrs []string) *tab {
 	config := &tls.Config{
 		InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519},
-		ClientSessionCache: tls.NewLRUClientSessionCache(len(s.config.Web)),
+		ClientSessionCache: tls.NewLRUClientSessionCache(len(addrs)),
 	}
-	t := &tab{site: s, token: token, client: client.ForPage(config, dial), origins: make([]origin, len(s.config.Web))}
+	t := &tab{addrs: addrs, token: token, client: client.ForPage(config, dial), origins: make([]origin, len(addrs))}
 	t.nearest.Store(rand.Int32N(int32(len(t.origins))))
 	return t
 }
@@ -58,7 +58,7 @@ func (s *Site) newTab(token string, dial client.Dialer) *tab {
 func (t *tab) fetch(ctx context.Context, within time.Duration, to int, path string, allowed *atomic.Bool, send func(ctx context.Context, addr string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	o, addr := &t.origins[to], t.site.config.Web[to]
+	o, addr := &t.origins[to], t.addrs[to]
 	o.connecting.Lock()
 	connected := sync.OnceFunc(o.connecting.Unlock)
 	defer connected()
