@@ -52,10 +52,12 @@ func TestASeatIsChargedForItsPartiesAndTheirWays(t *testing.T) {
 		dress       func(*Peer)
 		least, most int
 	}{
-		"pairs":          {2, overUDP, 138, 143},
-		"fours":          {4, overUDP, 30, 33},
-		"pairs over TLS": {2, overTLS, 12, 14},
-		"fours over TLS": {4, overTLS, 3, 3},
+		"pairs":              {2, overUDP, 138, 143},
+		"fours":              {4, overUDP, 30, 33},
+		"fours and an extra": {5, overUDP, 22, 24},
+		"eights":             {8, overUDP, 11, 13},
+		"pairs over TLS":     {2, overTLS, 12, 14},
+		"fours over TLS":     {4, overTLS, 3, 3},
 	} {
 		r := budgeted(t, 0)
 		if load := r.Load(); load.Capacity != 100 || load.Reserve != 5 {

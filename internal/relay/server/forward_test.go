@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,19 @@ func TestAPacketReachesTheLanesThatItNamesUnchangedButForItsStamp(t *testing.T) 
 	})
 }
 
+func TestPacketsReachAndLeaveExtraPlacesWithoutTheirTrailer(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, b, x, z := r.seated(1, 0), r.seated(1, 1), r.seated(1, 4), r.seated(1, 7)
+		for _, kind := range []wire.Type{wire.Media, wire.Feedback, wire.Presence} {
+			a.reach(kind, 500, b, x, z)
+			z.reach(kind, 500, a, b)
+			x.reach(kind, 500, z)
+		}
+		a.reachInKernel(b)
+	})
+}
+
 func TestAPacketReachesNoOtherLaneOrCall(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
@@ -90,12 +104,12 @@ func TestBadPacketsAreDroppedUnderTheirReasons(t *testing.T) {
 			}
 		}
 		r.dropped(relay.Malformed, spoiled(0))
-		r.dropped(relay.Malformed, spoiled(1))
+		r.dropped(relay.Malformed, func() { a.send(slices.Replace(a.packet(wire.Media, marked, b.lane.Mask()), 1, 2, 0x80)) })
 		r.dropped(relay.Malformed, func() { a.send([]byte("hello")) })
 		r.dropped(relay.Malformed, func() { a.send(a.packet(wire.Media, wire.HeaderSize+wire.TagSize-1, b.lane.Mask())) })
 		r.dropped(relay.Malformed, func() { a.send(a.packet(wire.Media, wire.MaxDatagram+1, b.lane.Mask())) })
 		r.dropped(relay.NoSeat, spoiled(4))
-		for _, at := range []int{2, 8, 12, marked - 8, marked - 1} {
+		for _, at := range []int{1, 2, 8, 12, marked - 8, marked - 1} {
 			r.dropped(relay.Forged, spoiled(at))
 		}
 		copied, old := a.reach(wire.Media, 100, b), a.packet(wire.Feedback, marked, b.lane.Mask())

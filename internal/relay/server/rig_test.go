@@ -299,7 +299,9 @@ func (c *caller) reach(kind wire.Type, size int, others ...*caller) (packet []by
 	}
 	c.eventually(fmt.Sprintf("%d bytes from lane %d to reach lanes %b", size, c.lane, to), func() bool {
 		packet = c.packet(kind, size, to)
-		c.send(packet)
+		wide := wire.Widen(slices.Clone(packet), to)
+		c.bearer.Sign(wide)
+		c.send(wide)
 		return !slices.ContainsFunc(others, func(o *caller) bool { return !o.gets(packet) })
 	})
 	return packet
