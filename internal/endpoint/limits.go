@@ -1,13 +1,14 @@
 package endpoint
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/peers"
+	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/survey"
 	"github.com/harborline/harborline/internal/endpoint/usage"
 )
 
@@ -53,22 +54,13 @@ func (e *Endpoint) Stats() Stats {
 // CountTCP takes what the system says that the connections to relays have carried since the last call. Without it, that is estimated.
 func (e *Endpoint) CountTCP(more usage.TCP) { e.sender.Usage().CountTCP(more) }
 
-func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(e.allLimits()) }
+func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(usage.Limits(e.limits)) }
 
-// allLimits are the application's, and the relay's ceiling.
-func (e *Endpoint) allLimits() usage.Limits {
-	l := usage.Limits(e.limits)
-	l.SendKbps = min(cmp.Or(l.SendKbps, e.ceilingKbps), cmp.Or(e.ceilingKbps, l.SendKbps))
-	return l
-}
-
-// keepLimits follows the relay's ceiling, and charges TCP's acknowledgements and resends.
+// keepLimits follows the relays' ceilings, and charges TCP's acknowledgements and resends.
 func (e *Endpoint) keepLimits(now time.Duration) {
-	if kbps := e.router.CeilingKbps(); kbps != e.ceilingKbps {
-		e.ceilingKbps = kbps
-		e.SetLimits(e.limits)
-	}
-	if extra, due := e.sender.Usage().Step(now, e.allLimits()); due {
+	var room [2]route.Ceiling
+	e.sender.Ceilings().Follow(e.router.Ceilings(room[:0]))
+	if extra, due := e.sender.Usage().Step(now, usage.Limits(e.limits)); due {
 		e.SetLimits(e.limits)
 		if !slices.ContainsFunc(e.members.Slots[:], (*peers.Peer).Uncurbed) {
 			e.sender.Limit().Spend(now.Seconds(), extra)
@@ -108,8 +100,8 @@ func (e *Endpoint) channelRate(p *peers.Peer) float64 {
 	for _, o := range e.members.Slots {
 		peers += int(bit(o.Present()))
 	}
-	ours, theirs := e.sender.Limit().Rate/float64(max(peers, 1)), 125*float64(p.Run.Wants.Limit)
-	limit := min(cmp.Or(ours, theirs), cmp.Or(theirs, ours))
+	ours := survey.Least(e.sender.Limit().Rate, 125*float64(e.CeilingKbps()))
+	limit := survey.Least(ours/float64(max(peers, 1)), 125*float64(p.Run.Wants.Limit))
 	if limit == 0 || e.ending.hungUp {
 		return 0
 	}

@@ -56,7 +56,10 @@ func (c *Config) seat() bill {
 
 func (b *budget) used() bill {
 	beyond := b.excess.plus(1, b.coresBurst).plus(1, b.trafficBurst)
-	return b.booked.plus(1, bill{beyond, beyond})
+	// A ceiling holds that down as it does the rest.
+	kept := func(least, full float64) float64 { return min((least+rounding)/(full+rounding), 1) }
+	least, full := b.booked.least, b.booked.full
+	return b.booked.plus(1, bill{beyond, beyond.times(kept(least.Cores, full.Cores), kept(least.Packets, full.Packets), kept(least.Bits, full.Bits))})
 }
 
 // free returns how many seats would fit beside a cost, which may be fewer than none, and what runs out first.
@@ -70,16 +73,16 @@ func (b *budget) free(used, seat Cost) (seats int, first table.Cause) {
 	return int(math.Floor(least + rounding)), first
 }
 
-// sharpness returns the most at which the calls fit, as bill.at takes it. It is 0 if they cannot.
-func (b *budget) sharpness() float64 {
-	used, most := b.used(), 1.0
-	full, least := used.full.parts(), used.least.parts()
+// fits reports whether the calls take no more than a share of the budget at a sharpness, in each part of which a ceiling would save any.
+func (b *budget) fits(at sharpness, share float64) bool {
+	used := b.used()
+	cost, least := used.at(at).parts(), used.least.parts()
 	for i, limit := range b.limit.parts() {
-		if limit > 0 && min(full[i]-limit, full[i]-least[i]) > rounding*limit {
-			most = min(most, (limit-least[i])/(full[i]-least[i]))
+		if limit > 0 && min(cost[i]-share*limit, cost[i]-least[i]) > rounding*limit {
+			return false
 		}
 	}
-	return max(most, 0)
+	return true
 }
 
 // share returns the most that a cost takes of any part of the budget, and which that is.
@@ -105,10 +108,10 @@ func (b *budget) refusesGrowth(growth, spare Cost) table.Cause {
 }
 
 // measure takes what the calls are found to cost at a sharpness, in the parts that one of its bursts is for. What is found twice running is excess.
-func (b *budget) measure(burst *Cost, c Cost, sharpness float64) {
+func (b *budget) measure(burst *Cost, c Cost, at sharpness) {
 	last := *burst
 	*burst = Cost{}
-	over := c.above(b.used().at(sharpness))
+	over := c.above(b.used().at(at))
 	*burst = over.above(last)
 	b.excess = b.excess.plus(1, over.above(*burst))
 }
@@ -121,17 +124,17 @@ func (b *budget) fade(keep float64) {
 }
 
 // beforeLeave notes what the calls cost while a party is still among them.
-func (b *budget) beforeLeave(sharpness float64) {
-	b.fullest = b.fullest.plus(1, b.used().at(sharpness).above(b.fullest))
+func (b *budget) beforeLeave(at sharpness) {
+	b.fullest = b.fullest.plus(1, b.used().at(at).above(b.fullest))
 }
 
 // Carry takes the traffic that the driver has sent since it last called. The part of those who have left is no excess of those who stay.
 func (r *Relay) Carry(t Traffic) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	b, sharpness := &r.budget, r.ceiling.sharpness()
-	left := b.fullest.above(b.used().at(sharpness))
-	b.measure(&b.trafficBurst, Cost{Traffic: t}.above(left), sharpness)
+	b, at := &r.budget, r.ceiling.sharpness()
+	left := b.fullest.above(b.used().at(at))
+	b.measure(&b.trafficBurst, Cost{Traffic: t}.above(left), at)
 	b.fullest = Cost{}
 	r.publish()
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,15 +11,17 @@ import (
 )
 
 // A relay whose calls would cost more than its budget gives their parties a ceiling, before it refuses any. One ceiling serves all.
-// It is the highest at which they would fit if every party sent that much. See journal/giving-way.md.
+// It is the highest at which typical calls would fit, with what these have been found to send beyond that. See journal/ceilings-in-the-plan.md.
 
 const (
 	// leastKbps has room for sound and the floor, with their headers and some repair.
 	leastKbps = 300
 	// stepKbps is the unit of a ceiling, and how far it rises in a tick. It falls at once.
-	stepKbps = 50
+	stepKbps = 100
+	// sharpKbps is the lowest that leaves nearly every picture sharp. The calls may have the budget's overdraft before it falls further.
+	sharpKbps = 2300
 	// liftedKbps is where a rising ceiling ends: about five seconds over the highest that a budget calls for, so that it does not come and go with each call.
-	liftedKbps = 2400
+	liftedKbps = 6000
 	// graceTicks is how long a lower ceiling may take to reach a party, which probes every 2 s and may lose an answer.
 	graceTicks = 10
 	// hearTicks is how long it takes most. A party that has been seated for less makes room for those that have yet to hear.
@@ -26,18 +30,37 @@ const (
 	leeway = 1.1
 )
 
-// fullKbps is what a party is booked for with no ceiling.
-var fullKbps = pictureFlow.out.Bits / 1000
+// A sharpness is how far calls' packets and bits are from those under the lowest ceiling, at 0, to those with none, at 1.
+type sharpness Traffic
+
+// underCeilings is what the population's calls send under some ceilings. A picture takes half of one, and thin links take less.
+var underCeilings = [...]struct {
+	kbps int
+	sharpness
+}{{leastKbps, sharpness{0, 0}}, {800, sharpness{0.06, 0.16}}, {1500, sharpness{0.27, 0.38}}, {sharpKbps, sharpness{0.47, 0.59}}, {3400, sharpness{0.64, 0.77}}, {5000, sharpness{1, 1}}}
+
+func sharpnessUnder(kbps int) sharpness {
+	for i, high := range underCeilings[1:] {
+		if low := underCeilings[i]; kbps < high.kbps {
+			part := max(float64(kbps-low.kbps), 0) / float64(high.kbps-low.kbps)
+			return sharpness{low.Packets + part*(high.Packets-low.Packets), low.Bits + part*(high.Bits-low.Bits)}
+		}
+	}
+	return sharpness{1, 1}
+}
 
 // A ceiling is in kbit/s, and is liftedKbps while there is none. The relay's lock guards it.
 type ceiling struct {
 	told int
+	// most is as high as it rises.
+	most int
 	// lately has the highest that was told in each of the last ticks, newest first.
 	lately [graceTicks]int
 }
 
-func noCeiling() ceiling {
-	c := ceiling{told: liftedKbps}
+func newCeiling(mostKbps int) ceiling {
+	most := min(cmp.Or(mostKbps, liftedKbps), liftedKbps)
+	c := ceiling{told: most, most: most}
 	for i := range c.lately {
 		c.lately[i] = c.told
 	}
@@ -46,17 +69,29 @@ func noCeiling() ceiling {
 
 // fit lowers the ceiling to what a budget allows.
 func (c *ceiling) fit(b *budget) {
-	if share := b.sharpness(); share < 1 {
-		c.told = min(c.told, int(leastKbps+share*(fullKbps-leastKbps))/stepKbps*stepKbps)
+	for c.told > leastKbps {
+		share := 1.0
+		if c.told <= sharpKbps {
+			share += overdraft
+		}
+		if b.fits(sharpnessUnder(c.told), share) {
+			return
+		}
+		c.told = max(c.told-stepKbps, leastKbps)
 	}
 }
 
 // tick raises it by a step, if the budget allows.
 func (c *ceiling) tick(b *budget) {
-	c.told = min(c.told+stepKbps, liftedKbps)
+	before := c.sharpness().Bits
+	c.told = min(c.told+stepKbps, c.most)
 	c.fit(b)
 	copy(c.lately[1:], c.lately[:])
 	c.lately[0] = c.told
+	// What was sent beyond the typical was mostly on the widest links, which lose it first. Any that is left is soon found again.
+	if after := c.sharpness().Bits; after < before {
+		b.fade(math.Pow(after/before, 3))
+	}
 }
 
 // binding is the ceiling that every party has had time to hear of.
@@ -64,20 +99,24 @@ func (c *ceiling) binding() int { return slices.Max(c.lately[:]) }
 
 // forNewcomers is lower than the ceiling while that has just fallen. A relay that is half as full again has two older calls for each that has come.
 func (c *ceiling) forNewcomers() int {
-	unheard := min(slices.Max(c.lately[:hearTicks]), int(fullKbps)) - c.told
-	return max(c.told-2*max(unheard, 0), leastKbps)
+	told := sharpnessUnder(c.told).Bits
+	unheard, kbps := sharpnessUnder(slices.Max(c.lately[:hearTicks])).Bits-told, c.told
+	for kbps > leastKbps && sharpnessUnder(kbps).Bits > told-2*unheard {
+		kbps = max(kbps-stepKbps, leastKbps)
+	}
+	return kbps
 }
 
-// sharpness is the inverse of fit, for the binding ceiling.
-func (c *ceiling) sharpness() float64 {
-	return min((float64(c.binding())-leastKbps)/(fullKbps-leastKbps), 1)
-}
+// sharpness is that under the binding ceiling.
+func (c *ceiling) sharpness() sharpness { return sharpnessUnder(c.binding()) }
 
 // onWire returns a ceiling as parties are told it.
 func onWire(kbps int) uint16 { return uint16(kbps % liftedKbps) }
 
 // squeezes reports whether the relay gives ceilings to the parties that offer to obey one.
-func (c *Config) squeezes() bool { return c.Squeezed > 0 && c.Features.Has(feature.Ceilings) }
+func (c *Config) squeezes() bool {
+	return c.Squeezed+c.MostKbps > 0 && c.Features.Has(feature.Ceilings)
+}
 
 // Most is the most calls that the relay ever holds.
 func (c *Config) Most() int {

@@ -54,9 +54,9 @@ func TestARelayGivesWayBeforeItRefusesAndKeepsAReserveForFailovers(t *testing.T)
 	}
 	r.wait(hearTicks*tickEvery+tickEvery, keepAlive(seated))
 	kbps := float64(seated[0].ping().CeilingKbps)
-	packets := 120 + (kbps-leastKbps)/(fullKbps-leastKbps)*(pictureFlow.out.Packets-120)
-	if use := 1.5 * packets / pictureFlow.out.Packets; use > 1 || use < 0.95 {
-		t.Errorf("under a ceiling of %v the calls would send %.2f times the packets of 100 at full rate", kbps, use)
+	seat := r.config.seat()
+	if use, _ := r.budget.share(Cost{}.plus(150, seat.at(sharpnessUnder(int(kbps))))); use > 1 || use < 0.95 || kbps < sharpKbps {
+		t.Errorf("under a ceiling of %v the calls would take %.2f of what 100 do at full rate", kbps, use)
 	}
 	if probed := seated[0].ask(wire.Probe{}).(wire.ProbeReply); float64(probed.CeilingKbps) != kbps || r.Strain().CeilingKbps != int(kbps) {
 		t.Errorf("a Probe is told %d and the operator %d, where a Ping is told %v", probed.CeilingKbps, r.Strain().CeilingKbps, kbps)
@@ -68,7 +68,7 @@ func TestARelayGivesWayBeforeItRefusesAndKeepsAReserveForFailovers(t *testing.T)
 	if r.wait(time.Second, keepAlive(seated[:100])); seated[0].ping().CeilingKbps == 0 {
 		t.Error("the ceiling was lifted at once")
 	}
-	if r.wait(15*time.Second, keepAlive(seated[:100])); seated[0].ping().CeilingKbps != 0 {
+	if r.wait(20*time.Second, keepAlive(seated[:100])); seated[0].ping().CeilingKbps != 0 {
 		t.Errorf("with 100 calls the ceiling is still %d", seated[0].ping().CeilingKbps)
 	}
 }
@@ -83,7 +83,7 @@ func TestAPartyThatOffersNothingIsChargedInFullAndNeverSqueezed(t *testing.T) {
 		old = append(old, r.seated(1000+seat, 0))
 	}
 	obeying := r.crowdIn(feature.Ceilings, wire.Failover)
-	if kbps := obeying[0].ping().CeilingKbps; len(obeying) != 49 || kbps != leastKbps {
+	if kbps := obeying[0].ping().CeilingKbps; len(obeying) != 56 || kbps != leastKbps {
 		t.Errorf("the last fifth of the budget went to %d calls, under a ceiling of %d", len(obeying), kbps)
 	}
 	if kbps, _ := old[0].offer(0, wire.Failover); kbps != 0 || old[0].ping().CeilingKbps != 0 {
@@ -140,5 +140,31 @@ func TestACeilingIsEnforcedOnPicturesOnceItCanHaveBeenHeard(t *testing.T) {
 	}
 	if kbps, _ := passes(old); kbps != 4000 {
 		t.Errorf("%v kbit/s of an old party's passed", kbps)
+	}
+}
+
+func TestCallsOnWideLinksStaySharpAtHalfAsManyAgainAndNeverPassTheOverdraft(t *testing.T) {
+	r := squeezable(t)
+	seated := r.crowdIn(feature.Ceilings, wire.Failover)
+	// Every stream has all the picture that it may: 1.08 times that on the wire, and 80 kbit/s of sound and reports.
+	kbps, bits := 0.0, 0.0
+	r.wait(30*time.Second, func() {
+		keepAlive(seated)()
+		kbps = float64(seated[0].ping().CeilingKbps)
+		bits = 1000 * (1.08*min(max(kbps, leastKbps)/2, 2500) + 80) * typicalStreams * float64(len(seated))
+		r.Carry(Traffic{Bits: bits})
+	})
+	if use := bits / (100 * TypicalCall.Bits); kbps < sharpKbps || use > 1+overdraft {
+		t.Errorf("under a ceiling of %v they take %.2f of the budget", kbps, use)
+	}
+	// These use all of theirs.
+	r.wait(30*time.Second, func() {
+		keepAlive(seated)()
+		kbps = float64(seated[0].ping().CeilingKbps)
+		bits = 1000 * kbps * typicalStreams * float64(len(seated))
+		r.Carry(Traffic{Bits: bits})
+	})
+	if use := bits / (100 * TypicalCall.Bits); use > 1+2*overdraft || use < 0.8 {
+		t.Errorf("greedy calls under a ceiling of %v take %.2f of the budget", kbps, use)
 	}
 }

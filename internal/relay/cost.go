@@ -23,6 +23,11 @@ func (c Cost) plus(times float64, o Cost) Cost {
 	return Cost{c.Cores + times*o.Cores, Traffic{c.Packets + times*o.Packets, c.Bits + times*o.Bits}}
 }
 
+// times multiplies each part.
+func (c Cost) times(cores, packets, bits float64) Cost {
+	return Cost{cores * c.Cores, Traffic{packets * c.Packets, bits * c.Bits}}
+}
+
 // above returns by how much c exceeds another, in each part that does.
 func (c Cost) above(o Cost) Cost {
 	return Cost{max(c.Cores-o.Cores, 0), Traffic{max(c.Packets-o.Packets, 0), max(c.Bits-o.Bits, 0)}}
@@ -85,7 +90,7 @@ var (
 	// soundFlow has feedback in it too.
 	soundFlow = flow{100, Traffic{100, 110e3}}
 	// floorFlow is under the lowest ceiling. Packets shrink more than they thin out: each frame takes one, and sound and feedback go on.
-	floorFlow = flow{130, Traffic{120, 1000 * leastKbps}}
+	floorFlow = flow{115, Traffic{105, 1000 * leastKbps}}
 )
 
 // A bill is what some calls cost at full rate, and under the lowest ceiling. For parties that obey none, the two are the same.
@@ -95,8 +100,10 @@ func (b bill) plus(times float64, o bill) bill {
 	return bill{b.full.plus(times, o.full), b.least.plus(times, o.least)}
 }
 
-// at returns the cost at a sharpness, which runs from 0 under the lowest ceiling to 1 at full rate.
-func (b bill) at(sharpness float64) Cost { return b.full.plus(sharpness-1, b.full.above(b.least)) }
+// at returns the cost at a sharpness. Cores go by packets.
+func (b bill) at(s sharpness) Cost {
+	return b.full.plus(1, b.full.above(b.least).times(s.Packets-1, s.Packets-1, s.Bits-1))
+}
 
 // streams returns the bill for so many of a sender's flows coming in by a way, and so many copies going out by it.
 func (p *Prices) streams(w Way, sender member, in, out float64) bill {

@@ -14,7 +14,7 @@ import (
 // peersAhead so is all else but what keeps our seats. So in any 10 s it is passed by under 5%.
 const limitSaved, VideoAhead, audioAhead, peersAhead = 0.05, 0.22, 0.33, 0.38
 
-// A Limit is the most that an application lets be sent. The zero value is none.
+// A Limit is the most that an application or a relay lets be sent. The zero value is none.
 type Limit struct {
 	Rate forecast.Rate
 	// spent is until when it is.
@@ -22,7 +22,7 @@ type Limit struct {
 }
 
 // Ahead is for how long the limit would be spent, after so many more bytes.
-func (l *Limit) Ahead(now forecast.Seconds, bytes float64) forecast.Seconds {
+func (l Limit) Ahead(now forecast.Seconds, bytes float64) forecast.Seconds {
 	if l.Rate == 0 {
 		return math.Inf(-1)
 	}
@@ -40,6 +40,7 @@ func (l *Limit) Spend(now forecast.Seconds, bytes int) {
 func (s *Scheduler) emit(now forecast.Seconds, d wire.Datagram, to wire.Mask, send func(wire.Datagram)) {
 	s.Usage.Sent(d)
 	s.Limit.Spend(now, usage.Size(d))
+	s.Ceilings.spend(now, d)
 	for slot := range wire.Slot(wire.Places) {
 		s.Limits[slot].Spend(now, usage.PlainSize(d)*bits.OnesCount(uint(to&slot.Lanes())))
 	}
@@ -47,9 +48,9 @@ func (s *Scheduler) emit(now forecast.Seconds, d wire.Datagram, to wire.Mask, se
 	send(d)
 }
 
-// ahead is for how long our limit or a receiver's is spent.
+// ahead is for how long our limit, a receiver's or the ceiling on its path is spent.
 func (s *Scheduler) ahead(now forecast.Seconds, slot wire.Slot) forecast.Seconds {
-	return max(s.Limit.Ahead(now, 0), s.Limits[slot].Ahead(now, 0))
+	return max(s.Limit.Ahead(now, 0), s.Limits[slot].Ahead(now, 0), s.Ceiling(slot).Ahead(now, 0))
 }
 
 // Spent reports that our limit or a receiver's has had more than video may take.

@@ -41,7 +41,7 @@ func (s *Spare) take(now forecast.Seconds, bytes float64) bool {
 
 // addSpares adds to the present paths those that have room for a copy of the present body. None is sent under a limit, where it would displace the picture.
 func (s *Scheduler) addSpares(now forecast.Seconds, to flight.Set) {
-	if s.Limit.Rate > 0 {
+	if s.Limit.Rate > 0 || s.squeezed() {
 		return
 	}
 	for slot := range to.All {

@@ -22,16 +22,31 @@ func (c *ceiling) hear(counter uint32, kbps uint16) {
 	}
 }
 
-// CeilingKbps returns the lowest ceiling of the relays that seat us, or 0 if none has one.
-func (s *Seats) CeilingKbps() (kbps int) {
+// Ceilings yields the relays that seat us and have one, with its kbit/s.
+func (s *Seats) Ceilings(yield func(*Relay, int) bool) {
 	if !s.config.Features.Has(feature.Ceilings) {
-		return 0
+		return
 	}
 	for _, y := range s.order {
-		if y.ceiling.kbps != 0 && y.seated() {
-			its := max(int(y.ceiling.kbps), leastCeilingKbps)
-			kbps = min(cmp.Or(kbps, its), its)
+		if y.ceiling.kbps != 0 && y.seated() && !yield(y, max(int(y.ceiling.kbps), leastCeilingKbps)) {
+			return
 		}
 	}
-	return kbps
+}
+
+// CeilingKbps returns the lowest of them, or 0 if there is none.
+func (s *Seats) CeilingKbps() (lowest int) {
+	for _, kbps := range s.Ceilings {
+		lowest = min(cmp.Or(lowest, kbps), kbps)
+	}
+	return lowest
+}
+
+// SparesSound reports whether we and a relay both offer the mark of sound.
+func (s *Seats) SparesSound(relay string) bool {
+	if !s.config.Features.Has(feature.SoundMark) {
+		return false
+	}
+	y := s.Named(relay)
+	return y != nil && y.features.Has(feature.SoundMark)
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/protocol/feature"
+	"github.com/harborline/harborline/internal/protocol/table"
 )
 
 func TestTheCeilingIsTheNewestWordOfARelayThatSeatsUs(t *testing.T) {
-	home, standby := &Relay{}, &Relay{}
+	home, standby := &Relay{site: siteOf(table.Entry{ID: "home"})}, &Relay{site: siteOf(table.Entry{ID: "standby"})}
 	home.links[0], standby.links[0] = &Link{State: Seated}, &Link{State: Standby}
 	s := &Seats{config: Config{Features: feature.Ceilings}, order: []*Relay{home, standby}}
 	for _, step := range []struct {

@@ -76,7 +76,7 @@ func width(f *forecast.Forecast) forecast.Rate {
 // widths are the most that can be sent to everyone together, and to a receiver, as far as its path shows.
 func (s *Sender) widths(slot wire.Slot) (all, own forecast.Rate) {
 	up, down := s.out.Routes[slot][0].Legs()
-	all = min(width(up), cmp.Or(s.out.Limit.Rate, math.Inf(1)))
+	all = min(width(up), cmp.Or(s.out.Limit.Rate, math.Inf(1)), cmp.Or(s.out.Ceiling(slot).Rate, math.Inf(1)))
 	return all, min(all, width(down), cmp.Or(s.out.Limits[slot].Rate, all), egress.MostRate)
 }
 

@@ -103,10 +103,14 @@ func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) read
 
 // bundle is how many ticks of sound share a packet to a receiver. On a long path there is time for fewer.
 func (s *Sender) bundle(slot wire.Slot, by *flight.Path) int {
-	if !s.peers[slot].thin.paused() {
-		return 1
+	frames := 1
+	if s.peers[slot].thin.paused() {
+		frames = s.short.sound.Frames
 	}
-	return min(s.short.sound.Frames, 1+int((plan.Deadline-by.Transit)/2/plan.AudioInterval))
+	if s.squeezed(slot) {
+		frames = max(frames, squeezedBundle)
+	}
+	return min(frames, 1+int((plan.Deadline-by.Transit)/2/plan.AudioInterval))
 }
 
 // AudioOrder says how to encode the microphone's next frame. There is one encoding for everybody, so it is thinned only if nobody has room for more.

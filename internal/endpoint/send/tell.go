@@ -46,6 +46,8 @@ func (s *Sender) tellDecision(now time.Duration, slot wire.Slot) {
 		d.Why = "file"
 	} else if s.allowed[slot] < min(1.1*max(d.VideoKbps, frame.MinKbps), frame.MaxKbps) {
 		d.Why = "limit"
+	} else if most := s.squeezedKbps(slot); most > 0 && d.VideoKbps > 0.9*most {
+		d.Why = "busy relay"
 	}
 	p.told.Decision, p.told.decidedAt = d, now
 	s.Events(now, d)

@@ -66,7 +66,7 @@ type Options struct {
 	Unseen bool
 	// AllowanceKbps, if set, is what a cloud lets each relay send. It drops the rest, and does not say so.
 	AllowanceKbps float64
-	// Features are offered by every relay and party, as is feature.Ceilings if the scenario has relays that may be squeezed.
+	// Features are offered by every relay and party, as are feature.Ceilings and SoundMark if the scenario has relays that may be squeezed.
 	Features feature.Set
 	// Follow names the calls whose stories are written to Story.
 	Follow []string
@@ -209,7 +209,7 @@ func (w *world) survey() {
 	for _, r := range f.Regions {
 		w.usual[r.Name] = min(int(float64(f.Calls)*r.Share/shares)/max(r.Relays, 1), r.Capacity)
 		if r.Squeezed > r.Capacity {
-			w.squeezes, w.Features = true, w.Features|feature.Ceilings
+			w.squeezes, w.Features = true, w.Features|feature.Ceilings|feature.SoundMark
 		}
 	}
 	for _, a := range f.Access {
