@@ -41,6 +41,8 @@ type Channel struct {
 	// Rate is the most bytes that it sends in a second, beyond one segment, or 0 for no limit. Those so far take until spent.
 	Rate  float64
 	spent time.Duration
+	// Crowded says that a queue stands in the way, which every repeat would add to.
+	Crowded bool
 	// urgent is where the last record ends that must not wait for that.
 	urgent uint64
 
@@ -99,6 +101,9 @@ func (c *Channel) turn() time.Duration {
 		return c.sentAt + leastGap
 	}
 	wait := max(2*c.trip, firstRetry)
+	if c.Crowded {
+		wait = max(wait, lastRetry/2)
+	}
 	for i := steadyTries; i < c.Tries && wait < lastRetry; i++ {
 		wait += wait / 2
 	}

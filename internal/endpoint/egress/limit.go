@@ -80,10 +80,10 @@ func (s *Scheduler) mayProbe(now forecast.Seconds, it *Item, to flight.Set) flig
 	return s.within(now, to, VideoAhead/2)
 }
 
-// overLimit returns the receivers whose own limits have no room for video.
+// overLimit returns the receivers whose own limits or windows have no room for video.
 func (s *Scheduler) overLimit(now forecast.Seconds, to flight.Set) (over flight.Set) {
 	for slot := range to.All {
-		if s.Limits[slot].Ahead(now, 0) > VideoAhead {
+		if s.Limits[slot].Ahead(now, 0) > VideoAhead || s.Windows[slot].Full() {
 			over |= flight.Only(slot)
 		}
 	}

@@ -115,9 +115,9 @@ type Run struct {
 
 	Lead *clock.Lead
 	Echo body.Echo
-	// Echoed is the newest time of ours that it has sent back, and Trip the least that one took to return.
-	Echoed, Trip time.Duration
-	Jam          Jam
+	// Echoed is the newest time of ours that it has sent back.
+	Echoed time.Duration
+	Jam    Jam
 	// Deaf says that by its newest word it does not hear us.
 	Deaf bool
 	// Timed says that it has echoed us, and Acquainted that it has accepted our run and we have echoed it.

@@ -14,10 +14,6 @@ type Controller struct {
 	// Reactive replaces each forecast with the last measurement. It gains a call nothing, and is off because
 	// it had 17.5% bad seconds for 13.6%. Set it only to measure what the forecast buys. See journal/legs.md.
 	Reactive bool
-	// WaryStart measures a path before it carries a picture, if joining or greeting was slow. That takes the sound that is lost in 40 s at
-	// 100 kbit/s from 27% to under 1%, where the hints work. It is off because jitter and a busy machine pass for a thin link, and then
-	// hold the picture back for seconds. Turn it on once a doubt survives those. See journal/sound-first.md.
-	WaryStart bool
 	// Net, if set, corrects each frame's bitrate. It is off because the built-in net gains 1.4 points of bad seconds on generated links, and
 	// nothing on recordings. Turn it on once it gains on links unlike those that taught it. See journal/learned-correction.md.
 	Net *hindsight.Net
@@ -33,8 +29,6 @@ func (c Controller) String() string {
 	switch {
 	case c.Reactive:
 		return "reactive"
-	case c.WaryStart:
-		return "wary-start"
 	case c.Net != nil:
 		return "learned"
 	}
@@ -48,12 +42,10 @@ func (c *Controller) Set(name string) error {
 		*c = Controller{}
 	case "reactive":
 		*c = Controller{Reactive: true}
-	case "wary-start":
-		*c = Controller{WaryStart: true}
 	case "learned":
 		*c = Controller{Net: hindsight.Taught()}
 	default:
-		return errors.New("want predictive or reactive, or else learned or wary-start")
+		return errors.New("want predictive or reactive, or else learned")
 	}
 	return nil
 }

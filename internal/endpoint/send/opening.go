@@ -1,7 +1,7 @@
 package send
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/forecast"
@@ -9,76 +9,68 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// This file is what setting a call up shows of its links. A picture that starts on a guess fills a thin link for seconds before
-// any news comes. So a path is measured first if either party's link has been slow with the few kB that setting up takes.
-// All this needs Controller.WaryStart.
+// This file is how a call starts on a path that nothing has measured. A picture that starts on a guess fills a thin link for seconds,
+// and the news of that waits behind the other party's. So it starts at the floor, and within a window, as TCP does.
+// All this needs Config.Window. See journal/initial-window.md.
 
-const ( // see journal/sound-first.md
-	// Joining takes joinTrips round trips, and slowJoin more at 150 kbit/s. More than stalledJoin is no thin link, but an outage.
-	joinTrips             = 3
-	slowJoin, stalledJoin = 150 * time.Millisecond, 2500 * time.Millisecond
-	// At that rate, a greeting takes slowGreeting longer to come back than probes do, which are far smaller.
-	slowGreeting = 70 * time.Millisecond
+const (
+	// firstWindow, in bytes of video, is about a key frame at the floor, and more than a small bucket holds. News of it all ends the start.
+	firstWindow = 3500
+	// News is overdue once it is firstNewsSlack later than the path's round trip.
+	firstNewsSlack = 0.15
 )
 
-// An opening is how our own joining went.
-type opening struct {
-	// first is the first round trip by the slowest network, which began with the join. A relay is first asked once that has ended.
-	first route.RoundTrip
-	// slow says that it took long, until some path has been measured. Over says that it has ended.
-	slow, over bool
-	// nearest and farthest bound the first round trips to relays.
-	nearest, farthest time.Duration
-	// greeted is until when the budget for greeting each party is spent.
-	greeted [wire.Places]forecast.Seconds
-}
-
-// Timed takes a round trip to a relay, or to a coordinator's mirror.
-func (s *Sender) Timed(t route.RoundTrip) {
-	o := &s.opening
-	if !s.Controller.WaryStart {
+// followOpening holds a receiver's video to its window while its path is on trial, and adds what that has shown to a reading.
+func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading) {
+	p, window := &s.peers[slot], &s.out.Windows[slot]
+	if !p.thin.opens() {
 		return
 	}
-	if took := t.Returned - t.Sent; t.Relay != "" && t.Sent < o.first.Sent+stalledJoin {
-		o.nearest, o.farthest = min(cmp.Or(o.nearest, took), took), max(o.farthest, took)
+	if p.thin.testedAt == 0 && window.Full() {
+		p.thin.testedAt = window.SentAt
 	}
-	slower := t.Network != o.first.Network && t.Returned-t.Sent > o.first.Returned-o.first.Sent
-	switch {
-	case o.over:
-	case t.Relay == "" && (o.first.Returned == 0 || slower):
-		o.first = t
-	case t.Relay != "":
-		excess := t.Sent - o.first.Sent - joinTrips*(o.first.Returned-o.first.Sent)
-		o.over, o.slow = true, o.first.Returned != 0 && excess > slowJoin && excess < stalledJoin
+	heard, length := p.thin.began, 0.0
+	for _, path := range p.usable {
+		heard, length = max(heard, path.HeardOf()), max(length, path.Length, path.Delay.Seconds())
 	}
+	r.overdue = now-heard > 2*length+firstNewsSlack
 }
 
-// SetTrip takes the least time that a greeting has taken to come back from a party.
-func (s *Sender) SetTrip(slot wire.Slot, trip time.Duration) { s.peers[slot].trip = trip }
-
-// doubts reports whether a new receiver should be measured before it is sent a picture. Its greeting may have taken any of its paths, or a relay that has none yet.
-func (o *opening) doubts(p *peer) bool {
-	var longest time.Duration
-	for _, path := range p.all {
-		if longest = max(longest, path.Delay); path.TLS { // a new connection takes round trips of its own
-			return o.slow
+// endOpening lifts the window. If the path has proved thin, what still waits of the picture is dropped.
+func (s *Sender) endOpening(slot wire.Slot) {
+	if s.out.Windows[slot].Bytes = 0; s.peers[slot].thin.tooThin() {
+		for _, v := range s.videos {
+			v.Forget(slot)
 		}
 	}
-	return o.slow || longest > 0 && p.trip > 2*longest+o.farthest-o.nearest+slowGreeting
 }
 
-// Greetings are repeated far oftener than a round trip, at about 60 kbit/s. Where the link may be thin, they keep to greetingRate beyond greetingBurst.
-const greetingRate, greetingBurst = 10_000 / 8, 600.0
+// Greetings are asked for far oftener than a round trip, and would by themselves fill 64 kbit/s. So each step of the
+// handshake is repeated on a path after firstRepeat, and then after each laterRepeats.
+const firstRepeat, laterRepeats = 150 * time.Millisecond, 250 * time.Millisecond
 
-// MayGreet reports whether a packet of the handshake with a party may go, and if so counts it. One that may not is repeated in any case.
-func (s *Sender) MayGreet(now time.Duration, slot wire.Slot, bytes int) bool {
-	if doubted := s.peers[slot].thin.paused() || s.opening.slow; !doubted || !s.Controller.WaryStart {
+// A greeting is the last that was sent by a path.
+type greeting struct {
+	by       route.Path
+	step     int
+	at, next time.Duration
+}
+
+// MayGreet reports whether a packet with some step of the handshake may go by a path, and if so counts it. One that may not is repeated in any case.
+func (s *Sender) MayGreet(now time.Duration, by route.Path, step int) bool {
+	if !s.Window {
 		return true
 	}
-	spent := &s.opening.greeted[slot]
-	if *spent > now.Seconds()+greetingBurst/greetingRate {
+	s.greetings = slices.DeleteFunc(s.greetings, func(g greeting) bool { return now > g.next+laterRepeats })
+	i := slices.IndexFunc(s.greetings, func(g greeting) bool { return g.by == by && g.step == step })
+	switch {
+	case i < 0:
+		s.greetings = append(s.greetings, greeting{by, step, now, now + firstRepeat})
+	case now == s.greetings[i].at: // a direct path is tried at several addresses at once
+	case now < s.greetings[i].next:
 		return false
+	default:
+		s.greetings[i].at, s.greetings[i].next = now, now+laterRepeats
 	}
-	*spent = max(*spent, now.Seconds()) + float64(bytes+wire.IPOverhead)/greetingRate
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
+	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -61,7 +62,7 @@ func (s *Sender) followShortages(now time.Duration) {
 		if paused && p.thin.tooThin() {
 			why = cmp.Or(why, event.ThinLink)
 		}
-		if why != "" || paused || now < s.short.thinnedUntil {
+		if paused = paused || s.out.Windows[slot].Full(); why != "" || paused || now < s.short.thinnedUntil {
 			s.situation.Paused |= flight.Only(slot)
 		}
 		p.shortage = why
@@ -71,16 +72,20 @@ func (s *Sender) followShortages(now time.Duration) {
 func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 	p, path := &s.peers[slot], s.peers[slot].usable[s.planner.To[slot].Path]
 	if p.thin.began == 0 {
-		if p.thin.began = now; s.Controller.WaryStart && s.opening.doubts(p) {
-			p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
+		if p.thin.began = now; s.Window {
+			p.thin.open(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
+			s.out.Windows[slot].Bytes = firstWindow
 		}
 	}
 	// A slide, or a huge key frame, is meant to take its time. A pause would throw away all that has crossed of it.
 	if p.thin.thinSince > 0 && slices.ContainsFunc(s.videos, func(v *picture) bool { return v.Bulky(slot) }) {
 		p.thin.thinSince = now
 	}
-	p.thin.follow(now, s.read(now, slot, path))
-	s.opening.slow = s.opening.slow && !p.thin.proven
+	r, opened := s.read(now, slot, path), p.thin.opens()
+	s.followOpening(now, slot, &r)
+	if p.thin.follow(now, r); opened && !p.thin.opens() {
+		s.endOpening(slot)
+	}
 }
 
 func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) reading {
@@ -107,7 +112,7 @@ func (s *Sender) bundle(slot wire.Slot, by *flight.Path) int {
 	if s.peers[slot].thin.paused() {
 		frames = s.short.sound.Frames
 	}
-	if s.squeezed(slot) {
+	if s.squeezed(slot) || s.peers[slot].thin.stage == opening && s.out.Windows[slot].Full() {
 		frames = max(frames, squeezedBundle)
 	}
 	return min(frames, 1+int((plan.Deadline-by.Transit)/2/plan.AudioInterval))
@@ -130,21 +135,20 @@ func (s *Sender) AudioOrder(now time.Duration) frame.AudioOrder {
 }
 
 // A thin path gets a train of thinTrain bytes, which take at most thinProbeShare of it. As it widens they come oftener.
-// One in doubt gets a single firstTrain, which is more than a small bucket holds.
-const thinTrain, thinProbeShare, firstTrain = 360, 0.08, 2000
+const thinTrain, thinProbeShare = 360, 0.08
 
 // probeThin looks for a thin path's return.
 func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) {
 	const onTheWire = thinTrain + 3*body.Overhead
 	switch to := &s.peers[slot]; to.thin.stage {
-	case doubted:
-		if p.TrainAt < to.thin.began {
-			s.train(at, slot, p, firstTrain)
-		}
 	case thin:
 		hoped, clear := min(max(p.Level(), p.Rate()), resumeFrom), p.Queued() < hurtingQueue/2 && at-to.thin.hurtAt > hurtingQueue
 		if resting := at < to.thin.since+to.thin.wait; !resting && clear && at-p.TrainAt >= onTheWire/(thinProbeShare*hoped) {
 			s.train(at, slot, p, thinTrain)
+		}
+	case burst:
+		if p.TrainAt < to.thin.since {
+			s.train(at, slot, p, to.thin.burstBytes()-3*body.Overhead)
 		}
 	case tried:
 		spare := to.thin.trial(at) - plan.ControlRate
@@ -156,4 +160,25 @@ func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) 
 			s.pad(at, slot, p, onTheWire-body.Overhead)
 		}
 	}
+}
+
+// Thin reports that a receiver's path has, or may have, room only for sound, and is to be spared all else.
+func (s *Sender) Thin(slot wire.Slot) bool { return s.Window && s.peers[slot].thin.paused() }
+
+// Crowded reports that such a path has a queue, or that there is no news of it.
+func (s *Sender) Crowded(slot wire.Slot) bool {
+	t := &s.peers[slot].thin
+	return s.Thin(slot) && (t.stage == doubted || t.hurt(s.now.Seconds()))
+}
+
+// NeedsBeat returns those of some lanes that should get a bare sign of life by a path. On a thin one, sound that has lately gone serves.
+func (s *Sender) NeedsBeat(now time.Duration, by route.Path, to wire.Mask) wire.Mask {
+	const lately = 0.15 // more than lies between the fullest packets of sound, and far less than a peer waits on such a path
+	for slot := range s.situation.Audience.All {
+		routes := s.out.Routes[slot]
+		if s.Thin(slot) && slices.ContainsFunc(routes, func(p *flight.Path) bool { return p.Path == by && now.Seconds()-p.SentAt < lately }) {
+			to &^= slot.Lanes()
+		}
+	}
+	return to
 }

@@ -29,10 +29,10 @@ const ( // see journal/sound-first.md
 	// One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
 	// One that passes, for a picture that then does not stand, has not emptied the bucket. Later ones stay at their top rate, for times that grow likewise.
 	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
+	// A burst before a trial makes a queue of burstQueue, on a path that is as thin as it was.
+	burstQueue = 0.12
 	// After a trial, the picture starts at the floor, and may double in each doubling.
 	doubling = 0.7
-	// A wide path's first news comes within firstNewsIn.
-	firstNewsIn = 0.45
 	// Sound has unknownRoom on a thin path that is yet to be measured, and leastRoom while a queue holds up the news of that.
 	// While it is not hurt, its room grows by soundGrowth natural logs a second, and otherwise falls as fast.
 	unknownRoom, leastRoom, soundGrowth = 75_000 / 8, 35_000 / 8, 0.2
@@ -52,6 +52,8 @@ type reading struct {
 	jammed, thinBack bool
 	// muted says that the thinner leg has no sound to carry.
 	muted bool
+	// While the path opens, overdue says that there should have been more news by now.
+	overdue bool
 }
 
 // needs returns the rate under which a picture is paused, and that from which it comes back.
@@ -73,10 +75,14 @@ type stage uint8
 const (
 	// roomy paths carry one.
 	roomy stage = iota
-	// doubted paths are new, and are measured first: see opening.
+	// opening paths are new, and carry the floor within a window: see opening.go.
+	opening
+	// doubted paths were opening when their news stopped, which may wait in a queue that is ours too.
 	doubted
 	// thin paths carry only sound, and short trains that would show their return.
 	thin
+	// burst paths have been sent more at once than the smallest bucket holds, and no more than sound can wait behind. Only one that passes that is tried.
+	burst
 	// tried paths are padded up to the picture's rate, slowly enough to stop before the sound suffers. A shaper's bucket passes trains, but not that.
 	tried
 )
@@ -86,8 +92,8 @@ type thinness struct {
 	// The stage began at since. A doubt lasts for wait at most, and thinness for that long at least.
 	stage       stage
 	since, wait forecast.Seconds
-	// It was first followed at began, and last at at. It last passed a trial at triedAt.
-	began, at, triedAt forecast.Seconds
+	// It was first followed at began, and last at at. It last passed a trial at triedAt, and had been sent enough to test it at testedAt.
+	began, at, triedAt, testedAt forecast.Seconds
 	// The path has read thin since thinSince, or does not if that is 0. It last did at thinAt, and last hurt the sound at hurtAt.
 	thinSince, thinAt, hurtAt forecast.Seconds
 	// It last had room for a picture with no sound at fitAt.
@@ -97,19 +103,26 @@ type thinness struct {
 	hold        forecast.Seconds
 	// proven says that it has ever carried a picture, standing that it does now, and shaped that it may be behind a bucket.
 	proven, standing, shaped bool
+	// windowed says that it began within a window.
+	windowed bool
 	// shown is the rate at which it last drained a queue during a pause.
 	shown forecast.Rate
 	// room is the rate that sound can count on during a pause.
 	room forecast.Rate
 	// It has leastRoom until drainsUntil, so that a backlog drains.
 	drainsUntil forecast.Seconds
+	// So it does while it is draining what its window put there.
+	draining bool
 	// It has room for slides until slidesUntil.
 	slidesUntil forecast.Seconds
 }
 
 // paused reports that the path carries no picture, and tooThin that this is more than a doubt.
-func (t *thinness) paused() bool  { return t.stage != roomy }
+func (t *thinness) paused() bool  { return t.stage >= doubted }
 func (t *thinness) tooThin() bool { return t.stage >= thin }
+
+// opens reports that the path has yet to show whether it is thin.
+func (t *thinness) opens() bool { return t.stage == opening || t.stage == doubted }
 
 func (t *thinness) carriesSlides(now forecast.Seconds) bool {
 	return t.tooThin() && now < t.slidesUntil
@@ -118,7 +131,7 @@ func (t *thinness) carriesSlides(now forecast.Seconds) bool {
 func (t *thinness) hurt(now forecast.Seconds) bool { return t.hurtAt > 0 && now-t.hurtAt < hurtMemory }
 
 func (t *thinness) sound(now forecast.Seconds) plan.Sound {
-	if now < t.drainsUntil {
+	if now < t.drainsUntil || t.draining {
 		return plan.SoundFor(leastRoom)
 	}
 	return plan.SoundFor(t.room)
@@ -135,21 +148,27 @@ func (t *thinness) trial(now forecast.Seconds) forecast.Rate {
 
 // most is the bitrate that a picture is held to after a trial, or 0. The trains of the pause have made the path seem as wide as its bucket.
 func (t *thinness) most(now forecast.Seconds) float64 {
+	if t.stage == opening {
+		return frame.MinKbps
+	}
 	if kbps := frame.MinKbps * math.Exp2((now-t.triedAt)/doubling); t.triedAt > 0 && kbps < frame.MaxKbps {
 		return kbps
 	}
 	return 0
 }
 
-// doubt holds the picture back until the path is measured, or for as long as its news should take.
-func (t *thinness) doubt(now, patience forecast.Seconds) {
-	t.stage, t.since, t.wait, t.room, t.shaped = doubted, now, patience, unknownRoom, true
+// open holds the picture back until the path is measured, or for as long as its news should take.
+func (t *thinness) open(now, patience forecast.Seconds) {
+	t.stage, t.since, t.wait, t.room, t.shaped, t.windowed = opening, now, patience, unknownRoom, true, true
 }
 
 func (t *thinness) follow(now forecast.Seconds, r reading) {
 	r.thinBack = r.thinBack && !t.proven // a guess, which must not cost a picture that is known to fit
 	if r.hurts {
 		t.hurtAt = now
+	}
+	if t.draining && r.heard > t.testedAt && !r.queued {
+		t.draining = false
 	}
 	if r.backlog && r.level < pauseUnder {
 		t.drainsUntil = now + lateBy
@@ -168,10 +187,12 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	switch t.stage {
 	case roomy:
 		t.followRoomy(now, r)
-	case doubted:
-		t.followDoubted(now, r)
+	case opening, doubted:
+		t.followOpening(now, r)
 	case thin:
 		t.followThin(now, r)
+	case burst:
+		t.followBurst(now, r)
 	case tried:
 		t.followTried(now, r)
 	}
@@ -210,14 +231,21 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 	}
 }
 
-func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
+func (t *thinness) followOpening(now forecast.Seconds, r reading) {
+	under, _ := r.needs()
+	tested := t.testedAt > 0 && r.heard >= t.testedAt || r.heard > t.began+stands
+	narrow := r.level < under || r.queued && r.last < under
 	switch {
-	case r.thin(), r.queued && r.last < resumeFrom:
+	case narrow && r.hurts:
+		r.level = min(r.level, r.last)
 		t.pause(now, r)
-	case r.heard > t.began, now > t.since+t.wait && !r.jammed:
+		t.draining = true
+	case tested, now > t.since+t.wait && !r.hurts: // news that is overdue by a clear way back is only late
 		t.stage, t.since, t.wait = roomy, now, 0
-	case r.jammed, now > t.since+firstNewsIn:
-		t.room = leastRoom
+	case r.overdue:
+		if t.stage = doubted; r.hurts {
+			t.room = leastRoom
+		}
 	}
 }
 
@@ -247,12 +275,26 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	case r.hurts && r.level < pauseUnder:
 		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.level
 	case r.hurts:
+	case wide && t.shaped && t.windowed:
+		t.stage, t.since = burst, now
 	case wide && t.shaped:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	case wide:
 		t.stage, t.since = roomy, now
 	case !t.shaped || r.level < resumeFrom:
 		t.room = max(t.room, min(t.room*math.Exp(soundGrowth*(now-t.at)), r.level, r.usual, pauseUnder))
+	}
+}
+
+// burstBytes is a full packet, which any bucket holds, and what the path drains in burstQueue.
+func (t *thinness) burstBytes() float64 { return 1500 + burstQueue*t.room }
+
+func (t *thinness) followBurst(now forecast.Seconds, r reading) {
+	switch under, _ := r.needs(); {
+	case r.queued && r.last < under:
+		t.stage, t.since, t.wait = thin, now, longer(t.wait)
+	case r.heard > t.since+plan.Interval:
+		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
 }
 

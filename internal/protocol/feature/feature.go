@@ -25,6 +25,8 @@ const (
 	ExtraPlaces
 	// Calm lets a party do without watches and check-ins, while relays bring it the coordinators' signed digests of removals.
 	Calm
+	// Window has a picture start within one, so that it cannot fill a thin link before there is news of that. It asks nothing of other nodes.
+	Window
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -36,11 +38,14 @@ const Default Set = 0
 // Calm takes a call's watches and check-ins from the coordinators. Relays and coordinators always offer it, and a party's offer is the switch.
 // It is off until its requests, about one a second, have been run through the population's bad links: add it to Live then. See journal/calm-calls.md.
 
+// Window takes the sound that is lost in 40 s at 100 kbit/s from 29% to under 1%. It is off until it is shown to cost ordinary calls
+// nothing: add it to Live then. See journal/initial-window.md.
+
 // Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
 const Live = Blur
 
-var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm"}
+var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }

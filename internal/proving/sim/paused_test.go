@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/send"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/media"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -105,17 +105,19 @@ func (c *watched) told(from, to string, want ...event.Paused) {
 }
 
 // What is lost is nearly all in the first seconds, while joining fills the link. With the picture on it was a third at 100 kbit/s, and nearly all at 64.
-func TestAWaryStartSavesTheSoundOfTheFirstSeconds(t *testing.T) {
+func TestAnInitialWindowSavesTheSoundOfTheFirstSeconds(t *testing.T) {
 	const seeds = 6
 	for link, most := range map[string]struct{ mean, worst float64 }{
-		"kbps: 100": {2, 7},
-		"kbps: 64":  {10, 14},
+		"kbps: 100":                     {1, 3},
+		"kbps: 64":                      {10, 14},
+		"kbps: 100, bucket_bytes: 1500": {1, 3},
+		"kbps: 64, bucket_bytes: 1500":  {6, 9},
 	} {
 		t.Run(link, func(t *testing.T) {
 			t.Parallel()
 			var mean, worst float64
 			for seed := range uint64(seeds) {
-				lost := watch(t, thin(t, link), Options{Seed: 100 + seed, Controller: send.Controller{WaryStart: true}}).finish()
+				lost := watch(t, thin(t, link), Options{Seed: 100 + seed, Features: feature.Window}).finish()
 				mean, worst = mean+lost/seeds, max(worst, lost)
 			}
 			if t.Logf("%.1f%% of the sound was lost, and at worst %.1f%%", mean, worst); mean > most.mean || worst > most.worst {
@@ -136,7 +138,7 @@ func TestAShapersBucketDoesNotBringThePictureBack(t *testing.T) {
 	}
 }
 
-// Without a wary start, the first picture fills these links for their first 10 to 25 s.
+// Without an initial window, the first picture fills these links for their first 10 to 25 s.
 func TestSoundIsThinnedOnlyAsFarAsTheLinkNeeds(t *testing.T) {
 	for kbps, want := range map[int][2]int{120: {media.AudioBytes, media.AudioBytes}, 56: {30, 60}} {
 		s := thin(t, fmt.Sprint("kbps: ", kbps))
