@@ -4,7 +4,8 @@ interface AudioContext {
   setSinkId?(id: string): Promise<void>;
 }
 
-declare const MediaStreamTrackProcessor: new (init: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>};
+declare const MediaStreamTrackProcessor: new (init: {track: MediaStreamTrack; maxBufferSize?: number}) => {readable: ReadableStream<VideoFrame>};
+declare const MediaStreamTrackGenerator: new (init: {kind: 'video'}) => MediaStreamTrack & {writable: WritableStream<VideoFrame>};
 
 declare const trustedTypes: {createPolicy(name: string, rules: {createScriptURL(url: string): string}): {createScriptURL(url: string): string}};
 

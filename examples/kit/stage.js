@@ -48,7 +48,7 @@ export function showPictures(call) {
   const tiles = new Map();
   const newTile = (/** @type {Party | Track} */ source) => {
     const figure = add(live, 'figure');
-    figure.append(source.video ?? '');
+    figure.append(source.element ?? '');
     button('Freeze', () => board.freeze(source), figure);
     return {figure, label: add(figure, 'figcaption')};
   };

@@ -4,6 +4,7 @@ package main
 
 import (
 	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/usage"
 )
 
@@ -12,6 +13,17 @@ import (
 //go:wasmexport setLimits
 func setLimits(_, sendKbps, receiveKbps float64) {
 	party.SetLimits(endpoint.Limits{SendKbps: int(sendKbps), ReceiveKbps: int(receiveKbps)})
+}
+
+// holdPicture pauses every picture that we send, or lets them go on, and has the others told that the device is why.
+//
+//go:wasmexport holdPicture
+func holdPicture(_ float64, held bool) {
+	var why event.Shortage
+	if held {
+		why = event.BusyDevice
+	}
+	party.HoldPicture(why)
 }
 
 // countChecks charges the browser's own ICE checks, as TCP's resends are charged.

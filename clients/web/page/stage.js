@@ -94,9 +94,9 @@ export function preview(track) {
  */
 function* pictures(parties, me, second) {
   for (const party of parties) {
-    if (!party.recorder) yield [party, {shown: party, picture: () => party.video, source: party}];
+    if (!party.recorder) yield [party, {shown: party, picture: () => party.element, source: party}];
     for (const source of party.tracks.values()) {
-      const {name, content, frozen, video} = source;
+      const {name, content, frozen, element: video} = source;
       const shown = {...PLAIN, displayName: `${party.displayName}: ${name.replaceAll('-', ' ')}`, screen: content == 'detail', reachable: party.reachable, frozen};
       if (video) yield [video, {shown, picture: () => video, source}];
     }

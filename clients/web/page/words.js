@@ -120,7 +120,7 @@ const SHARP_KBPS = 600;
  */
 export function quality({kbps, why}) {
   const cause = CAUSES[why] ?? 'the connection is slow';
-  if (why == 'processor') return 'This device is too busy, so sound and pictures may break up. Close other programs, or stop your video.';
+  if (why == 'processor') return 'This device is too busy, so pictures give way to sound. Close other programs, or stop your video.';
   if (!why || why == 'full rate' || kbps >= SHARP_KBPS) return '';
   return kbps > 0 ? `Your picture is less sharp, because ${cause}. Sound comes first.` : `Your picture is paused, because ${cause}. Sound comes first.`;
 }

@@ -2,7 +2,7 @@
 
 const WISHES = {
   video: {width: {ideal: 1280}, height: {ideal: 720}, frameRate: {ideal: 30, max: 30}},
-  audio: {echoCancellation: true, noiseSuppression: true, channelCount: 1},
+  audio: {echoCancellation: true, noiseSuppression: true, channelCount: 1, latency: 0.01},
 };
 // Each of these filters takes a steady or a low sound for noise.
 const UNPROCESSED = {echoCancellation: false, noiseSuppression: false, autoGainControl: false, voiceIsolation: false};

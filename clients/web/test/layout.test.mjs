@@ -39,7 +39,7 @@ test('the controls, the messages and the other party are in view at every size',
   await press(page, 'Messages');
   await atEachSize(page, 'messages', async where => {
     await shows(page, '#messages', [200, 90], where);
-    await shows(page, '#others canvas', [240, 135], where);
+    await shows(page, '#others video', [240, 135], where);
     await shows(page, '#compose', [200, 44], where);
   });
   await press(page, 'Devices');
@@ -53,7 +53,7 @@ test('a shared screen is enlarged among four, and can fill the display', async t
   await atEachSize(page, 'four', where => shows(page, '.tile', [80, 50], where));
   await ann.evaluate(async () => call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 640, height: 360}})).getTracks()[0], {screen: true}));
   await sees(page, 'ann');
-  await atEachSize(page, 'screen', where => shows(page, '.enlarged canvas', [0.7 * page.viewportSize().width, 0.5 * page.viewportSize().height], where));
+  await atEachSize(page, 'screen', where => shows(page, '.enlarged video', [0.7 * page.viewportSize().width, 0.5 * page.viewportSize().height], where));
   await press(page, 'Full screen');
   await press(page, 'Exit full screen');
   await press(page, 'Shrink');

@@ -77,7 +77,7 @@ test('a shared screen is shown at 720p, even while it does not change', async t 
   await sees(clinic, 'tech: screen');
   await clinic.waitForTimeout(3000); // longer than a picture may stand still
   await sees(clinic, 'tech: screen');
-  assert.deepEqual(await clinic.locator('.enlarged canvas').evaluate(({width, height}) => [width, height]), [1280, 720]);
+  assert.deepEqual(await clinic.locator('.enlarged video').evaluate(({videoWidth, videoHeight}) => [videoWidth, videoHeight]), [1280, 720]);
   await press(clinic, 'Messages');
   await says(clinic, 'sharing');
   await press(tech, 'Stop sharing');
@@ -230,7 +230,7 @@ test('a coordinator shows browsers only what a party needs', async () => {
 test('the example makes a call', async t => {
   const pages = await Promise.all(['a', 'b'].map(async party => open(await cluster.device(t), cluster.link('example', party).replace('#', 'example.html#'))));
   for (const page of pages) await press(page, 'Join');
-  await pages[0].locator('canvas').waitFor();
+  await pages[0].locator('#others video').waitFor();
   await pages[0].getByRole('textbox').pressSequentially('hello\n');
   await says(pages[1], 'a: hello');
   await press(pages[0], 'Leave');

@@ -152,7 +152,7 @@ test('a late picture of another size leaves the canvas as it was, and one that c
     close() {}
   }});
   const player = new VideoPlayer('a', {page: {postMessage() {}}, endpoint: {confirm() {}}}, () => 0);
-  player.canvas = {getContext: () => painter};
+  player.screen = {getContext: () => painter};
   const show = async (number, width, decodesIn, colour) => {
     player.take({key: true, data: Uint8Array.of(0x10, 0, 0, 0x9d, 1, 0x2a, width, 0, 64, 0), layer: 0, stay: 0, number, at: now(), age: 16, captured: now() - 16});
     pass(decodesIn, () => {});

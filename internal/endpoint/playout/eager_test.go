@@ -45,7 +45,7 @@ func TestAnEagerPartyHoldsPicturesOnlyAtFirstAndForTenSecondsAfterSoundWasLate(t
 		from, to int // the seconds in which pictures are held, besides the first five
 	}{
 		{"not eager", false, 0, 0, 22},
-		{"a little jitter", true, 20 * ms, 0, 0},
+		{"a little jitter", true, 30 * ms, 0, 0},
 		{"a resend", true, 70 * ms, 8, 18},
 	} {
 		for second, waited := range pictureWaits(t, c.eager, c.late) {

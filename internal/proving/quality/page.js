@@ -44,7 +44,7 @@ async function loadHarborline(from) {
   const {Call} = await client(from);
   const call = new Call({...settings, url: settings.url, token: location.hash.slice(1), records: true});
   await call.ready;
-  call.addEventListener('roster', () => call.parties.forEach(party => watches(me, party.name) ? show(party.name, party.video) : party.want('camera', false)));
+  call.addEventListener('roster', () => call.parties.forEach(party => watches(me, party.name) ? show(party.name, settings.canvas ? party.video : party.element) : party.want('camera', false)));
   call.addEventListener('records', ({detail}) => detail.trim().split('\n').forEach(line => note('record', line)));
   return (camera, microphone) => {
     call.setAudio(microphone);
@@ -68,7 +68,7 @@ async function join() {
     sessionStorage.visited = true;
     return location.reload();
   }
-  const height = scored ? 720 : 360, latency = settings.latency ? {latency: Number(settings.latency)} : {};
+  const height = scored ? 720 : 360, latency = settings.stack == 'plain' ? {} : {latency: 0.01}; // as an Input asks
   // Voice processing is off, so that the sound's score is the call's and not the filters'.
   const media = await navigator.mediaDevices.getUserMedia({
     video: {width: height * 16 / 9, height, frameRate: 30},

@@ -34,6 +34,7 @@
  * @property {MessagePort} speaker The worklet.
  * @property {Record} [record]
  * @property {(why: string) => void} [failed] Told whenever a decoder is given up.
+ * @property {(ms: number) => void} [waited] Told how long each frame of sound took to decode.
  * @property {(codec: import('./video/codecs.js').Codec) => void} undecodable Told of a codec for which none is left.
  */
 

@@ -1,5 +1,6 @@
 // The encoders of the tracks that a page publishes beside its camera and microphone.
 import {Audio} from './audio/encode.js';
+import {STEPS} from './strain.js';
 import {Video} from './video/encode.js';
 /** @import {Endpoint} from './frame.js' */
 
@@ -7,6 +8,7 @@ export class Encoders {
   #endpoint;
   #agreement;
   #failed;
+  #step = STEPS[0];
   /** By the page's ids. @type {Map<number, Video | Audio>} */
   #all = new Map();
   /** By the worklet's inputs. @type {Map<number, {id: number, music: boolean}>} */
@@ -38,9 +40,15 @@ export class Encoders {
     } else {
       /** @type {Pick<Endpoint, 'orders' | 'writeVideo'>} */
       const writer = {orders: () => open() ? endpoint.orders(id) : [], writeVideo: (captured, made) => open() && endpoint.writeVideo(captured, made, id)};
-      this.#all.set(id, Object.assign(new Video(writer, this.#agreement, undefined, this.#failed), {screen: content == 'detail', history}));
+      this.#all.set(id, Object.assign(new Video(writer, this.#agreement, undefined, this.#failed), {screen: content == 'detail', history, step: this.#step}));
       this.setGives(id, false); // which starts its ticks
     }
+  }
+
+  /** @param {import('./strain.js').Step} step */
+  set step(step) {
+    this.#step = step;
+    for (const encoder of this.#all.values()) if (encoder instanceof Video) encoder.step = step;
   }
 
   /** @type {(id: number, gives: boolean) => void} */
