@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -75,7 +76,7 @@ func (h *hours) keep(ctx context.Context, path string, date func() time.Time, co
 
 func (s *server) amongMost() bool { return bits.OnesCount8(s.group.Answered()) >= len(s.peers)/2 }
 
-// plead renews an expired identity that most of the coordinators excuse. One alone may only have been away itself.
+// plead renews an expired identity that most of the coordinators of every cell excuse. One alone, or one cell, may only have been away itself.
 func (s *server) plead(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var plea auth.Plea
 	if refused := readJSON(w, r, maxEntry, &plea); refused != nil {
@@ -98,19 +99,33 @@ func (s *server) plead(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 func (s *server) mostExcuse(ctx context.Context, expiry time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	votes := make(chan bool, len(s.peers))
-	for _, peer := range s.peers {
+	var asking sync.WaitGroup
+	var refused atomic.Bool
+	for _, peers := range s.peersByCell() {
+		asking.Go(func() {
+			if !s.mostOfCellExcuse(ctx, peers, expiry) {
+				refused.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return !refused.Load() && s.staleMap() == nil
+}
+
+func (s *server) mostOfCellExcuse(ctx context.Context, peers []string, expiry time.Time) bool {
+	votes := make(chan bool, len(peers))
+	for _, peer := range peers {
 		go func() {
 			var excused bool
 			votes <- s.asker.AskPeer(ctx, peer, hoursPath, expiry, &excused) == nil && excused
 		}()
 	}
 	ayes := 0
-	for range s.peers {
+	for range peers {
 		if <-votes {
 			ayes++
 		}
-		if ayes > len(s.peers)/2 {
+		if ayes > len(peers)/2 {
 			return true
 		}
 	}

@@ -94,3 +94,20 @@ func TestAnHourInWhichMostCoordinatorsWereDownDoesNotCount(t *testing.T) {
 	s.start(1)
 	s.within(time.Minute, "two of three do not count theirs", noted)
 }
+
+// The relay could have renewed at the cell that ran, so it may be a stolen copy.
+func TestOneCellsAbsenceExcusesNoRelay(t *testing.T) {
+	first, eu := twoCells(t)
+	then := time.Now().Add(-72 * time.Hour)
+	identity, err := first.keys.Enrol(auth.Grant{ID: "a", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Capacity: 10}, then)
+	must(t, err)
+	for _, down := range []*site{eu, first} {
+		down.stopAll()
+		must(t, os.WriteFile(filepath.Join(down.configs[0].Store.Dir, hoursFile), new(hours).note(then), 0o600))
+		unite(first, eu)
+		_, err := identity.Renew(func(key []byte) (auth.Credentials, error) { return client.Plead(t.Context(), eu.addr, identity, key) })
+		if both := down == first; both && err != nil || !both && !client.Final(err) {
+			t.Errorf("once cell %s has been down, a plea gets %v", down.name(), err)
+		}
+	}
+}

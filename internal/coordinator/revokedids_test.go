@@ -27,3 +27,16 @@ func TestANewDiskDoubtsTheRevokedIdsThatNoCoordinatorKnows(t *testing.T) {
 	s.replaceDisk(2)
 	doubts(2, `["stloen"]`)
 }
+
+func TestANewCellDoesNotDoubtARevokedIdThatAnotherKnows(t *testing.T) {
+	need.TimeOrCI(t)
+	first := newSite(t, 1, time.Hour)
+	must(t, os.WriteFile(first.keys.Path("revoked.txt"), []byte("stloen\nstolen\n"), 0o600))
+	eu := first.addCell("eu", 1)
+	unite(first, eu)
+	must(t, overview.Forget(t.Context(), first.Client, first.addrs, first.operator, []string{"stolen"}))
+	eu.within(time.Minute, "it does not doubt just the slip", func() bool {
+		status, _ := eu.Status(t.Context(), eu.addr)
+		return strings.Contains(strings.Join(status.Troubles, "\n"), `names ["stloen"]`)
+	})
+}

@@ -19,6 +19,7 @@ const (
 	mostWatches, mostSockets = 2_400_000, 4
 	// A notification is sent repeats times, further apart than a party heeds them. It is kept for those that come later.
 	repeats, repeatEvery, notificationLife = 4, 260 * time.Millisecond, time.Minute
+	pruneEvery                             = 5 * time.Second
 )
 
 // Watches passes the notifications for removals to the parties that watch by UDP. It is not safe for concurrent use.
@@ -30,7 +31,10 @@ type Watches struct {
 	count    int
 	swept    time.Duration
 	notified map[uint32]*notification
-	unsaved  []byte
+	// repeating are those of them that have yet to be sent often enough. The rest, a minute's from every cell, are looked at only when they are pruned.
+	repeating map[uint32]*notification
+	pruned    time.Duration
+	unsaved   []byte
 }
 
 type watcher struct {
@@ -51,7 +55,10 @@ type Send func(to netip.AddrPort, packet []byte)
 
 // NewWatches takes the key that parties' WatchKeys derive from.
 func NewWatches(secret wire.Key) *Watches {
-	return &Watches{secret: secret, own: wire.Key{rand.Uint64(), rand.Uint64()}, bySeat: map[uint32][]watcher{}, notified: map[uint32]*notification{}}
+	return &Watches{
+		secret: secret, own: wire.Key{rand.Uint64(), rand.Uint64()}, bySeat: map[uint32][]watcher{},
+		notified: map[uint32]*notification{}, repeating: map[uint32]*notification{},
+	}
 }
 
 // cookie changes every WatchEvery.
@@ -127,20 +134,25 @@ func (w *watcher) tell(s *notification, send Send) {
 func (all *Watches) Notify(now time.Duration, some []meet.Notification) {
 	for _, s := range some {
 		all.notified[s.Seat] = &notification{id: s.ID, proof: s.Proof, at: now}
+		all.repeating[s.Seat] = all.notified[s.Seat]
 	}
 }
 
 // Tick sends what is due, and forgets what is old.
 func (all *Watches) Tick(now time.Duration, send Send) {
-	maps.DeleteFunc(all.notified, func(seat uint32, s *notification) bool {
-		if s.sent < repeats && now >= s.at+s.sent*repeatEvery {
+	maps.DeleteFunc(all.repeating, func(seat uint32, s *notification) bool {
+		if now >= s.at+s.sent*repeatEvery {
 			s.sent++
 			for i := range all.bySeat[seat] {
 				all.bySeat[seat][i].tell(s, send)
 			}
 		}
-		return now > s.at+notificationLife
+		return s.sent == repeats
 	})
+	if now >= all.pruned+pruneEvery {
+		all.pruned = now
+		maps.DeleteFunc(all.notified, func(_ uint32, s *notification) bool { return now > s.at+notificationLife })
+	}
 	if now < all.swept+watchLife {
 		return
 	}
