@@ -15,20 +15,24 @@ func (r *Relay) Footprint(call uint32, from wire.Lane, list *prefetch.List, rece
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	prefetch.Add(list, r.seats.bucket(call))
-	prefetch.Add(list, s)
+	prefetch.Read(list, r.seats.bucket(call))
+	list.Write(unsafe.Pointer(s), unsafe.Offsetof(s.parties)+unsafe.Sizeof(s.parties)/2)
 	for m := s.seated; m != 0; m &= m - 1 {
-		slot, l := first(m).Slot(), s.lane(first(m))
-		prefetch.Add(list, s.parties[slot])
-		list.AddBytes(uintptr(unsafe.Pointer(l)), unsafe.Offsetof(l.joins))
-		prefetch.Add(list, &l.tally().news)
-		if slot != from.Slot() {
-			receiver(l.peer)
-			continue
+		p, l := s.parties[first(m).Slot()], s.lane(first(m))
+		const stamping = unsafe.Offsetof(l.own) + unsafe.Offsetof(l.own.spent) // where what a copy needs ends
+		if l.shared != nil {
+			prefetch.Write(list, &l.shared.news)
 		}
-		prefetch.Add(list, &l.tally().spent[0])
-		if dues := s.parties[slot].shared; dues != nil {
-			prefetch.Add(list, dues)
+		if first(m).Slot() != from.Slot() {
+			list.Write(unsafe.Pointer(&l.peer), stamping-unsafe.Offsetof(l.peer))
+			receiver(l.peer)
+		} else if first(m) == from {
+			list.Write(unsafe.Pointer(p), unsafe.Offsetof(p.firstLane))
+			list.Write(unsafe.Pointer(l), stamping)
+			prefetch.Write(list, &l.tally().spent[0])
+			if p.shared != nil {
+				prefetch.Write(list, p.shared)
+			}
 		}
 	}
 }

@@ -31,7 +31,7 @@ const gatherFor = 250 * time.Microsecond
 type memoryCard struct {
 	*rig
 	plane   datapath.Plane
-	outlets []*outlet
+	ports   []*port
 	stop    atomic.Bool
 	running sync.WaitGroup
 }
@@ -54,8 +54,8 @@ func (r *rig) runInMemory(ctx context.Context) (o Outcome, err error) {
 	m.stop.Store(true)
 	m.running.Wait()
 	r.sumUp(&o)
-	for _, out := range m.outlets {
-		o.Missed += out.missed
+	for _, p := range m.ports {
+		o.Missed += p.missed
 	}
 	return o, err
 }
@@ -104,23 +104,23 @@ func (m *memoryCard) giveKeys(p *party) error {
 
 // addQueue starts a worker on some cores, and a reader on each of some others. It returns what sends to that worker.
 func (m *memoryCard) addQueue(working, reading []int) *transmitter {
-	in, out := inlet{new(queue)}, new(outlet)
+	p := &port{in: newQueue(), ready: [2]frame{newFrame(), newFrame()}}
 	for _, core := range reading {
-		q, s := new(queue), newSink(m.crowd, m.dialect)
-		out.queues, m.sinks = append(out.queues, q), append(m.sinks, s)
+		q, s := newQueue(), newSink(m.crowd, m.dialect)
+		p.out, m.sinks = append(p.out, q), append(m.sinks, s)
 		m.running.Go(pinned(func() { m.read(q, s) }, core))
 	}
-	m.outlets = append(m.outlets, out)
+	m.ports = append(m.ports, p)
 	m.running.Go(pinned(func() {
-		for w := datapath.NewWorker(&m.plane, out); !m.stop.Load(); {
-			n := in.Fill(datapath.BatchSize)
-			w.Handle(in, n, time.Now())
-			if out.Flush(); n < datapath.BatchSize {
+		for shard := datapath.NewShard(&m.plane, m.Capacity/m.Cores, p); !m.stop.Load(); {
+			n := p.in.take(datapath.BatchSize)
+			shard.Handle(p, n, time.Now())
+			if p.flush(); n < datapath.BatchSize {
 				nap(gatherFor)
 			}
 		}
 	}, working...))
-	return &transmitter{relay: relayAddr, rest: rest, queue: in.queue}
+	return &transmitter{relay: relayAddr, rest: rest, queue: p.in}
 }
 
 func (m *memoryCard) read(q *queue, s *sink) {
@@ -161,7 +161,8 @@ func (m *memoryCard) load(ctx context.Context) error {
 // enqueue is sendTo on a card of memory. A datagram that finds no room shows as lost.
 func (t *transmitter) enqueue(to, from netip.AddrPort, payload []byte) {
 	if s := t.queue.next(); s != nil {
-		s.peer, s.size = relay.Peer{Addr: from, Browser: to != t.relay}, copy(s.room[:], payload)
+		s.peer, s.end = relay.Peer{Addr: from, Browser: to != t.relay}, int32(copy(s.frame.bytes(), payload))
 		t.queue.wrote()
+		prefetch.Room(t.queue.ahead(&t.queue.written, 1).frame.bytes()[:usualFrame])
 	}
 }

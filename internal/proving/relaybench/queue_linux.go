@@ -5,8 +5,10 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/datapath"
+	"github.com/harborline/harborline/internal/sys/hugepage"
 	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
@@ -16,7 +18,7 @@ const queueDepth = 8192
 // A queue is a ring of a card made of memory. It has one writer and one reader, who each show the other their place once a batch.
 type queue struct {
 	written, read place
-	slots         [queueDepth]slot
+	slots         []slot
 }
 
 type place struct {
@@ -27,16 +29,35 @@ type place struct {
 	_         [120]byte
 }
 
-// A slot fills whole cache lines.
+// A slot tells of a frame, as a card's descriptor does, and fills a cache line.
 type slot struct {
 	peer relay.Peer
 	at   time.Duration
-	size int
-	_    [8]byte
-	room [1536]byte
+	// The datagram is frame[start:end].
+	frame      frame
+	start, end int32
 }
 
-func (s *slot) datagram() []byte { return s.room[:s.size] }
+// A frame is the start of frameSize bytes. A pointer to an array would be read whenever it was sliced, and so wait for memory.
+type frame struct{ start *byte }
+
+// frameSize is whole cache lines, and an odd number, so that the frames' starts do not share the caches' sets.
+const frameSize = 1600
+
+func newFrame() frame { return frame{&new([frameSize]byte)[0]} }
+
+func (f frame) bytes() []byte { return unsafe.Slice(f.start, frameSize) }
+
+func (s *slot) datagram() []byte { return s.frame.bytes()[s.start:s.end] }
+
+// newQueue has its frames in large pages, as a card's are.
+func newQueue() *queue {
+	q, frames := &queue{slots: make([]slot, queueDepth)}, hugepage.Make[[frameSize]byte](queueDepth)
+	for i := range q.slots {
+		q.slots[i].frame = frame{&frames[i][0]}
+	}
+	return q
+}
 
 // ahead returns the slot that is so many on from one end's.
 func (q *queue) ahead(end *place, n int) *slot { return &q.slots[(end.at+uint32(n))%queueDepth] }
@@ -54,8 +75,11 @@ func (q *queue) next() *slot {
 
 func (q *queue) wrote() {
 	q.written.at++
-	prefetch.Value((*[1216]byte)(unsafe.Pointer(q.ahead(&q.written, 1))))
+	prefetch.Own(q.ahead(&q.written, 8))
 }
+
+// usualFrame is how much of one is asked for before it is written.
+const usualFrame = 1152
 
 // show lets the reader have what was written, as of now.
 func (q *queue) show() {
@@ -76,57 +100,69 @@ func (q *queue) take(most int) int {
 	n := min(most, int(q.written.shown.Load()-r.at))
 	r.other = r.at + uint32(n)
 	for i := range n {
-		prefetch.Value(&q.ahead(r, i).peer)
+		prefetch.Own(q.ahead(r, i))
 	}
 	return n
 }
 
-// An inlet is a queue as a worker's Source.
-type inlet struct{ *queue }
-
-var _ datapath.Source = inlet{}
-
-func (inlet) FDs() []int           { return nil }
-func (in inlet) Fill(most int) int { return in.take(most) }
-
-func (in inlet) Waited(now time.Time) time.Duration {
-	return max(time.Duration(now.UnixNano())-in.ahead(&in.read, 0).at, 0)
-}
-
-func (in inlet) Datagram(i int) (relay.Peer, []byte) {
-	s := in.ahead(&in.read, i)
-	return s.peer, s.datagram()
-}
-
-// An outlet is some queues as a worker's Sink. Each receiver keeps to one, as each has a reader of its own.
-type outlet struct {
-	queues []*queue
+// A port is one core's part of the card, as a shard's Source and Sink. Each receiver keeps to one queue, as each has a reader of its own.
+// Like a card with no copies, it can send the very frame that it received.
+type port struct {
+	in  *queue
+	out []*queue
+	// inHand is the datagram that the next spare buffer lies in, or one before it.
+	inHand int
 	last   *queue
+	// ready are the next frames to copy into, which have been asked for.
+	ready [2]frame
 	// missed counts the datagrams that found their queue full.
 	missed int
 }
 
-func (out *outlet) Room(_ time.Duration, to relay.Peer) ([]byte, bool) {
-	out.last = out.queues[int(to.Addr.Port())%len(out.queues)]
-	s := out.last.next()
+func (p *port) Waited(now time.Time) time.Duration {
+	return max(time.Duration(now.UnixNano())-p.in.ahead(&p.in.read, 0).at, 0)
+}
+
+func (p *port) Datagram(i int) (from relay.Peer, datagram []byte, lent bool) {
+	s := p.in.ahead(&p.in.read, i)
+	p.inHand = 0
+	return s.peer, s.datagram(), true
+}
+
+func (p *port) Room(_ time.Duration, to *datapath.Flow, spare []byte) ([]byte, bool) {
+	p.last = p.out[int(to.Peer.Addr.Port())%len(p.out)]
+	s := p.last.next()
 	if s == nil {
-		out.missed++
+		p.missed++
 		return nil, true
 	}
-	s.peer = to
-	return s.room[:0], true
+	if s.peer, s.start = to.Peer, 0; spare == nil {
+		s.frame, p.ready[0], p.ready[1] = p.ready[0], p.ready[1], s.frame
+		prefetch.Room(p.ready[1].bytes()[:usualFrame])
+		return s.frame.bytes()[:0], true
+	}
+	lender := p.lender(spare)
+	s.frame, lender.frame, s.start = lender.frame, s.frame, int32(frameSize-cap(spare))
+	return spare, true
 }
 
-func (out *outlet) Add(datagram, _ []byte) {
-	out.last.next().size = len(datagram)
-	out.last.wrote()
+// lender returns the slot whose frame ends where a buffer does.
+func (p *port) lender(spare []byte) *slot {
+	for end := &spare[:cap(spare)][cap(spare)-1]; ; p.inHand++ {
+		if s := p.in.ahead(&p.in.read, p.inHand); &s.frame.bytes()[frameSize-1] == end {
+			return s
+		}
+	}
 }
 
-func (out *outlet) Flush() (behind bool) {
-	for _, q := range out.queues {
+func (p *port) Add(datagram []byte, _ wire.Type) {
+	s := p.last.next()
+	s.end = s.start + int32(len(datagram))
+	p.last.wrote()
+}
+
+func (p *port) flush() {
+	for _, q := range p.out {
 		q.show()
 	}
-	return false
 }
-
-func (*outlet) Footprint(relay.Peer, *prefetch.List) {}

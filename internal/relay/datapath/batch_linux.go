@@ -122,8 +122,9 @@ func steer(fd, workers int) error {
 
 func (p *batchedPort) Serve(plane *Plane) {
 	var wg sync.WaitGroup
-	for i := range len(p.sockets) / p.each() {
-		wg.Go(p.worker(plane, i).run)
+	workers := len(p.sockets) / p.each()
+	for i := range workers {
+		wg.Go(p.worker(plane, i, workers).run)
 	}
 	wg.Wait()
 }

@@ -1,4 +1,4 @@
-// Package datapath moves a relay's datagrams. Workers take them from sources, open their envelopes, hand them to the
+// Package datapath moves a relay's datagrams. Shards take them from sources, open their envelopes, hand them to the
 // relay's logic, and give the copies to sinks. Sockets, eBPF rings and AF_XDP are behind those two interfaces.
 //
 // It is handed all that it needs, so that it can be run and timed without a server.
@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/envelope"
 	"github.com/harborline/harborline/internal/relay/kernel"
@@ -86,29 +87,22 @@ func (p *Plane) Send(to relay.Peer, packet []byte) {
 	case to.Browser:
 		buf := spareEnvelopes.Get().(*[envelope.MaxDatagram]byte)
 		defer spareEnvelopes.Put(buf)
-		if sealed := p.seal(buf[:], to.Addr, packet); sealed != nil {
-			p.sendBy(p.Browsers, to.Addr, sealed)
+		if sealed := p.Sessions.Seal(buf[:], to.Addr, packet); sealed != nil {
+			p.sendBy(p.Browsers, to.Addr, sealed, wire.Type(packet[0]))
+		} else {
+			p.Meter.Drop(Unsent, 1)
 		}
 	default:
-		p.sendBy(p.Natives, to.Addr, packet)
+		p.sendBy(p.Natives, to.Addr, packet, wire.Type(packet[0]))
 	}
 }
 
-func (p *Plane) sendBy(port Port, to netip.AddrPort, packet []byte) {
-	if port.Send(to, packet) != nil {
-		p.Meter.Drop(ifRefused(packet), 1)
+func (p *Plane) sendBy(port Port, to netip.AddrPort, datagram []byte, of wire.Type) {
+	if port.Send(to, datagram) != nil {
+		p.Meter.Drop(ifRefused(of), 1)
 	} else {
-		p.Meter.Sent(1, len(packet))
+		p.Meter.Sent(1, len(datagram))
 	}
-}
-
-// seal returns nil, and counts a drop, if the browser's session is gone.
-func (p *Plane) seal(room []byte, to netip.AddrPort, packet []byte) []byte {
-	sealed := p.Sessions.Seal(room, to, packet)
-	if sealed == nil {
-		p.Meter.Drop(Unsent, 1)
-	}
-	return sealed
 }
 
 // A Hand holds packets from when they are read until what comes of them is sent. The process can be stopped in that time too.

@@ -3,10 +3,9 @@ package datapath
 import (
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/ring"
-	"github.com/harborline/harborline/internal/sys/addrhash"
-	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
 // A next hop is good for hopLife, or until the host's routes change. Then packets go by a socket, so that the host routes them afresh, and each HopRetry the program is asked what it saw.
@@ -17,7 +16,6 @@ type frames struct {
 	plane               *Plane
 	nativePort, webPort uint16
 	senders             map[uint32]*ring.Sender // by device
-	hops                hops
 	// now and next are those of the last Room.
 	now  time.Duration
 	next *hop
@@ -26,38 +24,25 @@ type frames struct {
 }
 
 func newFrames(p *Plane, senders map[uint32]*ring.Sender) *frames {
-	return &frames{plane: p, nativePort: p.Natives.Number(), webPort: p.Browsers.Number(), senders: senders, hops: hops{byPeer: map[relay.Peer]*hop{}, seed: addrhash.NewSeed()}}
+	return &frames{plane: p, nativePort: p.Natives.Number(), webPort: p.Browsers.Number(), senders: senders}
 }
 
-// hops are one worker's.
-type hops struct {
-	byPeer map[relay.Peer]*hop
-	swept  time.Duration
-	// recent is in front of the map, whose memory cannot be prefetched. Each place has the last that was used of the hops that hash to it.
-	recent [1 << 15]*hop
-	seed   addrhash.Seed
-}
-
-func (all *hops) place(to relay.Peer) **hop {
-	return &all.recent[all.seed.Hash(to.Addr)%uint64(len(all.recent))]
-}
-
+// A hop is how to address a frame to one peer.
 type hop struct {
-	to relay.Peer
 	ring.Headers
 	by                      *ring.Sender
 	learned, expires, retry time.Duration
 }
 
 // hopTo returns nil if the packet must go by a socket.
-func (f *frames) hopTo(to relay.Peer) *hop {
+func (f *frames) hopTo(flow *Flow) *hop {
 	if len(f.senders) == 0 {
 		return nil
 	}
-	h := f.hops.find(f.now, to)
+	h, to := &flow.hop, &flow.Peer
 	changed := f.plane.rings.routes.changedAt()
 	if h.by != nil && (h.learned < changed || h.by.Broken()) {
-		*h = hop{to: to}
+		*h = hop{}
 	}
 	if f.now >= h.retry {
 		h.retry = f.now + HopRetry
@@ -81,33 +66,7 @@ func (f *frames) hopTo(to relay.Peer) *hop {
 	return h
 }
 
-func (all *hops) find(now time.Duration, to relay.Peer) *hop {
-	place := all.place(to)
-	if h := *place; h != nil && h.to == to {
-		return h
-	}
-	if *place = all.byPeer[to]; *place != nil {
-		return *place
-	}
-	if now > all.swept+hopLife {
-		all.sweep(now)
-	}
-	*place = &hop{to: to}
-	all.byPeer[to] = *place
-	return *place
-}
-
-func (all *hops) sweep(now time.Duration) {
-	all.swept = now
-	for to, h := range all.byPeer {
-		if now > h.retry+hopLife {
-			delete(all.byPeer, to)
-			*all.place(to) = nil
-		}
-	}
-}
-
-func (f *frames) Room(now time.Duration, to relay.Peer) (room []byte, takes bool) {
+func (f *frames) Room(now time.Duration, to *Flow, _ []byte) (room []byte, takes bool) {
 	f.now = now
 	if f.next = f.hopTo(to); f.next == nil {
 		return nil, false
@@ -118,7 +77,7 @@ func (f *frames) Room(now time.Duration, to relay.Peer) (room []byte, takes bool
 	return room, true
 }
 
-func (f *frames) Add(datagram, _ []byte) {
+func (f *frames) Add(datagram []byte, _ wire.Type) {
 	f.next.by.Add(f.now, &f.next.Headers, len(datagram))
 	f.packets, f.bytes = f.packets+1, f.bytes+len(datagram)
 }
@@ -141,11 +100,4 @@ func (f *frames) Flush() (waiting bool) {
 		}
 	}
 	return waiting
-}
-
-func (f *frames) Footprint(to relay.Peer, list *prefetch.List) {
-	if h := f.hops.byPeer[to]; h != nil {
-		prefetch.Add(list, f.hops.place(to))
-		prefetch.Add(list, h)
-	}
 }

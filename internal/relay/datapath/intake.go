@@ -36,11 +36,18 @@ func (in *intake) take(from relay.Peer, datagram []byte) {
 		in.receive(from, datagram)
 		return
 	}
-	if in.pressure >= shedPictures && envelope.Holds(datagram) > relay.MostSmall {
-		in.Plane.Meter.Drop(Shed, 1) // unopened, or the more came the less would be carried
-		return
+	if !in.shedsUnopened(datagram) {
+		in.Plane.Sessions.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
 	}
-	in.Plane.Sessions.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
+}
+
+// shedsUnopened judges an envelope by its size. Were it opened first, the more came the less would be carried.
+func (in *intake) shedsUnopened(datagram []byte) bool {
+	sheds := in.pressure >= shedPictures && envelope.Holds(datagram) > relay.MostSmall
+	if sheds {
+		in.Plane.Meter.Drop(Shed, 1)
+	}
+	return sheds
 }
 
 func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {

@@ -23,9 +23,9 @@ const (
 
 var lossNames = [losses]string{"stale", "unsent", "tls_backlog", "shed", "unsent", "unsent"}
 
-// ifRefused returns the loss that it is if the kernel will not take a packet.
-func ifRefused(packet []byte) Loss {
-	if h, err := wire.ParseHeader(packet); err == nil && h.Type.Sealed() {
+// ifRefused returns the loss that it is if the kernel will not take a packet of some type.
+func ifRefused(t wire.Type) Loss {
+	if t.Sealed() {
 		return Unforwarded
 	}
 	return Unsent

@@ -8,11 +8,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay/envelope"
 	"github.com/harborline/harborline/internal/relay/ring"
 	"github.com/harborline/harborline/internal/sys/mmsg"
-	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
 // BatchSize is the most packets that one system call moves.
@@ -54,23 +53,24 @@ func newOutbox(port Port, worker int, h *Hand) *outbox {
 	return out
 }
 
-func (out *outbox) Room(_ time.Duration, to relay.Peer) (room []byte, takes bool) {
-	if to.Browser != out.browsers {
+func (out *outbox) Room(_ time.Duration, to *Flow, spare []byte) (room []byte, takes bool) {
+	if to.Peer.Browser != out.browsers {
 		return nil, false
 	}
-	out.names[out.n].set(to.Addr, out.ipv6)
+	if out.names[out.n].set(to.Peer.Addr, out.ipv6); spare != nil {
+		return spare, true
+	}
 	return out.packets[out.n][:0], true
 }
 
-func (out *outbox) Add(datagram, packet []byte) {
-	out.ifRefused[out.n] = ifRefused(packet)
+func (out *outbox) Add(datagram []byte, of wire.Type) {
+	out.ifRefused[out.n] = ifRefused(of)
+	out.vectors[out.n].Base = &datagram[0]
 	out.vectors[out.n].SetLen(len(datagram))
 	if out.n++; out.n == BatchSize {
 		out.Flush()
 	}
 }
-
-func (*outbox) Footprint(relay.Peer, *prefetch.List) {}
 
 func (out *outbox) Flush() (behind bool) {
 	if out.n == 0 {

@@ -63,5 +63,15 @@ func (o *overload) judge(now, waited time.Duration, full bool) pressure {
 	return shedSound
 }
 
+// judge judges a queue, and tells the rest of the relay if that is pressed.
+func (p *Plane) judge(queue *overload, took time.Time, waited time.Duration, full bool) pressure {
+	now := p.Clock(took)
+	found := queue.judge(now, waited, full)
+	if found >= pressed {
+		p.pressedUntil.Store(int64(now + pressedAfter))
+	}
+	return found
+}
+
 // Pressed reports whether any worker has lately had no time to spare.
 func (p *Plane) Pressed() bool { return p.now() < time.Duration(p.pressedUntil.Load()) }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"slices"
 
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/kernel"
@@ -78,10 +77,10 @@ func (r *rings) release() {
 }
 
 // equip gives one of the browsers' workers its share, if there are any.
-func (r *rings) equip(w *Worker) {
+func (r *rings) equip(w *worker) {
 	if r.in != nil {
-		w.sources = append(w.sources, ringSource{r.in[w.index], w.Plane.Browsers.Number()})
-		w.sinks, w.ringed = slices.Insert(w.sinks, 0, Sink(newFrames(w.Plane, maps.Clone(r.out[w.index])))), true
+		w.inlets = append(w.inlets, ringSource{r.in[w.index], w.Plane.Browsers.Number()})
+		w.outlets, w.ringed = append(w.outlets, newFrames(w.Plane, maps.Clone(r.out[w.index]))), true
 	}
 }
 
@@ -92,7 +91,7 @@ type ringSource struct {
 
 func (r ringSource) FDs() []int { return []int{r.Maps()[0].FD(), r.Maps()[1].FD()} }
 
-func (r ringSource) Datagram(i int) (relay.Peer, []byte) {
+func (r ringSource) Datagram(i int) (_ relay.Peer, _ []byte, lent bool) {
 	from, port, datagram := r.Packet(i)
-	return relay.Peer{Addr: from, Browser: port == r.webPort}, datagram
+	return relay.Peer{Addr: from, Browser: port == r.webPort}, datagram, false
 }

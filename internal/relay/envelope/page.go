@@ -14,6 +14,7 @@ type Page struct{ sealing, opening session }
 // NewPage takes the keys that the browser's DTLS gave.
 func NewPage(keys srtp.SessionKeys) (*Page, error) {
 	p := new(Page)
+	p.sealing.traffic, p.opening.traffic = newTraffic(netip.AddrPort{}), newTraffic(netip.AddrPort{})
 	return p, errors.Join(p.sealing.key(keys), p.opening.key(keys))
 }
 

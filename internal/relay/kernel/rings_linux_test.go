@@ -73,6 +73,7 @@ func TestARingKeepsPacketsWholeAndInOrderThroughBothItsBuffersAndCountsWhatOverf
 					t.Fatalf("packet %d has no time", taken)
 				}
 			}
+			r.Done()
 		}
 	}
 	random := rand.New(rand.NewPCG(1, 2))
@@ -88,6 +89,7 @@ func TestARingKeepsPacketsWholeAndInOrderThroughBothItsBuffersAndCountsWhatOverf
 	kept := 0
 	for n := 1; n > 0; kept += n {
 		n = r.Fill(ring.MostInHand)
+		r.Done()
 	}
 	if lost := int(f.Counts().Lost); kept < 6000 || kept+lost != sent-before || lost == 0 {
 		t.Errorf("of 10,000 at once, %d were kept and %d counted as lost", kept, lost)

@@ -155,7 +155,7 @@ func (s *Sender) Add(now time.Duration, h *Headers, size int) {
 	at := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
 	if n := len(s.free); n > 1 {
-		prefetch.Value((*[usualFrame]byte)(s.chunks[s.free[n-2]:]))
+		prefetch.Room(s.chunks[s.free[n-2]:][:usualFrame])
 	}
 	frame := s.chunks[at:][:int(h.size)+size]
 	h.put(frame)

@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/datapath"
-	"github.com/harborline/harborline/internal/sys/prefetch"
+	"github.com/harborline/harborline/internal/relay/envelope"
 )
 
 // twoBrowsers shakes both hands first, as a seat would not outlast a slow handshake.
@@ -118,14 +118,13 @@ func TestTheRingsFollowAChangeOfNextHop(t *testing.T) {
 
 // A heap is a source with a full batch that has waited.
 type heap struct {
-	datapath.Source
 	from      relay.Peer
 	datagrams [datapath.BatchSize][]byte
 	waited    time.Duration
 }
 
-func (h *heap) Waited(time.Time) time.Duration      { return h.waited }
-func (h *heap) Datagram(i int) (relay.Peer, []byte) { return h.from, h.datagrams[i] }
+func (h *heap) Waited(time.Time) time.Duration            { return h.waited }
+func (h *heap) Datagram(i int) (relay.Peer, []byte, bool) { return h.from, h.datagrams[i], true }
 
 // A bin is a sink that counts packets by size, and sends none.
 type bin struct {
@@ -133,10 +132,8 @@ type bin struct {
 	sent map[int]int
 }
 
-func (b *bin) Room(time.Duration, relay.Peer) ([]byte, bool) { return b.room[:0], true }
-func (b *bin) Add(_, packet []byte)                          { b.sent[len(packet)]++ }
-func (*bin) Flush() bool                                     { return false }
-func (*bin) Footprint(relay.Peer, *prefetch.List)            {}
+func (b *bin) Room(time.Duration, *datapath.Flow, []byte) ([]byte, bool) { return b.room[:0], true }
+func (b *bin) Add(datagram []byte, _ wire.Type)                          { b.sent[envelope.Holds(datagram)]++ }
 
 // heapOf has in turn a picture, sound, and Feedback twice.
 func heapOf(a, b *caller, waited time.Duration) *heap {
@@ -154,7 +151,7 @@ func TestAWorkerThatStaysBehindShedsPicturesThenSoundAndNothingElse(t *testing.T
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
 	out := &bin{sent: map[int]int{}}
-	w, start, sent := datapath.NewWorker(&r.server.plane, out), time.Now(), out.sent
+	w, start, sent := datapath.NewShard(&r.server.plane, 1, out), time.Now(), out.sent
 	const late, all = 2 * datapath.Late, datapath.BatchSize / 4
 	for i, step := range []struct {
 		waited          time.Duration
@@ -192,7 +189,7 @@ func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
 	out := &bin{sent: map[int]int{}} // since b would allocate
-	w := datapath.NewWorker(&r.server.plane, out)
+	w := datapath.NewShard(&r.server.plane, 1, out)
 	var heaps []*heap
 	for range 15 {
 		heaps = append(heaps, heapOf(a, b, 0))

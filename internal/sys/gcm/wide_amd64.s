@@ -149,6 +149,7 @@ TEXT ·raise(SB), NOSPLIT, $0-8
 
 // ABSORB takes CX bytes at SI into Z0, whose four blocks have yet to be multiplied by the four powers. That is Horner's
 // rule: Z0 is multiplied by the nth power, and the next n blocks are added to its last n. At the end n may be under 4.
+// Those are moved up once loaded: a masked load from before SI would wait for a line that nobody has asked for.
 #define ABSORB(next, last, done) \
 next:                                \
 	CMPQ            CX, $64          \
@@ -170,10 +171,13 @@ last:                                \
 	MULTIPLY(Z9, Z0)                 \
 	MOVQ            $-1, DX          \
 	BZHIQ           CX, DX, DX       \
+	KMOVQ           DX, K1           \
+	VMOVDQU8.Z      (SI), K1, Z8     \
+	SHRQ            $3, BX           \
+	MOVQ            $-1, DX          \
 	SHLXQ           BX, DX, DX       \
 	KMOVQ           DX, K1           \
-	SUBQ            BX, SI           \
-	VMOVDQU8.Z      (SI), K1, Z8     \
+	VPEXPANDQ.Z     Z8, K1, Z8       \
 	VPSHUFB         Z2, Z8, Z8       \
 	VPXORD          Z8, Z0, Z0       \
 done:

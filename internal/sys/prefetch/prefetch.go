@@ -5,37 +5,62 @@ import "unsafe"
 
 const lineSize = 64
 
-// A List is some places in memory. They are never read, so they may have been freed since, and a list keeps nothing alive. The zero value is empty.
-type List struct {
-	n uintptr
-	// Each span is the address of a cache line, plus how many lines to fetch from there.
-	spans [30]uintptr
+// A span is the address of a cache line, plus how many lines to fetch from there, plus toWrite if they are to be written.
+type span uintptr
+
+const (
+	toWrite   = lineSize / 2
+	mostLines = toWrite - 1
+)
+
+func spanOf(p unsafe.Pointer, size uintptr) span {
+	at := uintptr(p)
+	return span(at - at%lineSize + min(max((at%lineSize+size+lineSize-1)/lineSize, 1), mostLines))
 }
 
-// Add notes where a value lies, if the list has room.
-func Add[T any](l *List, p *T) { l.AddBytes(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+// A List is some places in memory, each of up to about 2,000 bytes. They are never read, so they may have been freed since,
+// and a list keeps nothing alive. What it has no room for is left out. The zero value is empty.
+type List struct {
+	n     uintptr
+	spans [23]span
+}
 
-// AddBytes is Add for so many bytes, up to about 4,000, from an address.
-func (l *List) AddBytes(at, size uintptr) {
+// Read notes a value that will be read.
+func Read[T any](l *List, p *T) { l.Read(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Write notes one that will be written. It is then taken from other cores' caches.
+func Write[T any](l *List, p *T) { l.Write(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Read notes so many bytes that will be read.
+func (l *List) Read(p unsafe.Pointer, size uintptr) { l.add(spanOf(p, size)) }
+
+// Write notes so many bytes that will be written.
+func (l *List) Write(p unsafe.Pointer, size uintptr) { l.add(spanOf(p, size) + toWrite) }
+
+func (l *List) add(s span) {
 	if int(l.n) < len(l.spans) {
-		l.spans[l.n] = at - at%lineSize + min((at%lineSize+size+lineSize-1)/lineSize, lineSize-1)
+		l.spans[l.n] = s
 		l.n++
 	}
 }
 
 // Fetch asks for all of the list, and does not wait.
 func (l *List) Fetch() {
-	for _, span := range l.spans[:l.n] {
-		lines(span-span%lineSize, span%lineSize)
+	if l.n > 0 {
+		fetch(&l.spans[0], l.n)
 	}
 }
 
-// Value asks for one value that begins a cache line.
-func Value[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), (unsafe.Sizeof(*p)+lineSize-1)/lineSize) }
+// Value asks for one value, to read it.
+func Value[T any](p *T) { one(spanOf(unsafe.Pointer(p), unsafe.Sizeof(*p))) }
 
-// Bytes asks for a slice.
-func Bytes(b []byte) {
-	if at := uintptr(unsafe.Pointer(unsafe.SliceData(b))); len(b) > 0 {
-		lines(at, (at%lineSize+uintptr(len(b))+lineSize-1)/lineSize)
-	}
-}
+// Own asks for one value, to write it.
+func Own[T any](p *T) { one(spanOf(unsafe.Pointer(p), unsafe.Sizeof(*p)) + toWrite) }
+
+// Bytes asks for a slice, to read it.
+func Bytes(b []byte) { one(spanOf(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b)))) }
+
+// Room asks for a slice, to write it.
+func Room(b []byte) { one(spanOf(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) + toWrite) }
+
+func one(s span) { fetch(&s, 1) }

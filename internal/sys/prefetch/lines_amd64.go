@@ -1,3 +1,0 @@
-package prefetch
-
-func lines(at, n uintptr)
