@@ -20,4 +20,7 @@ type rings struct{}
 // OpenRings always fails.
 func (*Plane) OpenRings(*kernel.Forwarder, int) error { return errors.ErrUnsupported }
 
+// FollowSpread does nothing.
+func (*Plane) FollowSpread() {}
+
 func (*rings) release() {}

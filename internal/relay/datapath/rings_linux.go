@@ -16,6 +16,7 @@ type rings struct {
 	in     []*ring.Ring              // by worker
 	out    []map[uint32]*ring.Sender // by worker, and then by device
 	routes *routes
+	homes  homes
 }
 
 // OpenRings gives each of the browsers' workers its own. Its error says why some or all keep to the sockets.
@@ -36,9 +37,10 @@ func (p *Plane) OpenRings(program *kernel.Forwarder, workers int) error {
 	}
 	if err != nil {
 		r.release()
-		*r = rings{}
+		r.in, r.routes = nil, nil
 		return err
 	}
+	r.homes.find(workers)
 	var failed error
 	for range workers {
 		senders := map[uint32]*ring.Sender{}

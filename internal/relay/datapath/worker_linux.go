@@ -20,7 +20,8 @@ type worker struct {
 	outlets   []outlet
 	port      *batchedPort
 	index     int
-	ringed    bool
+	// Only a worker with a ring has a home.
+	ringed, atHome bool
 	// taken counts packets since it last rested.
 	taken   int
 	napping bool
@@ -76,6 +77,9 @@ func (w *worker) run() {
 		}
 	}
 	for !w.port.stopped.Load() {
+		if w.ringed {
+			w.settle()
+		}
 		for i, in := range w.inlets {
 			filled[i] = in.Fill(BatchSize)
 		}
