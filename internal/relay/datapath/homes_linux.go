@@ -1,13 +1,11 @@
 package datapath
 
 import (
-	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/harborline/harborline/internal/sys/cpu"
 )
 
 // A busy relay whose card spreads packets evenly keeps each worker to a core of its own, its home, and has that core fill its ring.
@@ -24,22 +22,16 @@ const (
 
 // homes are the workers' cores. There are none unless the relay has a worker for each core that it may use.
 type homes struct {
-	allowed unix.CPUSet
-	cores   []int
-	taken   atomic.Bool
+	cores []int
+	taken atomic.Bool
 	// diverted is each core's count of packets, as of looked.
 	diverted []uint64
 	looked   time.Duration
 }
 
 func (h *homes) find(workers int) {
-	if unix.SchedGetaffinity(os.Getpid(), &h.allowed) != nil || h.allowed.Count() != workers {
-		return
-	}
-	for core := 0; len(h.cores) < workers; core++ {
-		if h.allowed.IsSet(core) {
-			h.cores = append(h.cores, core)
-		}
+	if cores := cpu.Allowed(); len(cores) == workers {
+		h.cores = cores
 	}
 }
 
@@ -50,7 +42,7 @@ func (p *Plane) FollowSpread() {
 		return
 	}
 	was := h.taken.Load()
-	if suit := h.suit(now, p.Kernel.Diverted()); suit != was && os.Getenv("X_NOHOME") == "" {
+	if suit := h.suit(now, p.Kernel.Diverted()); suit != was {
 		h.taken.Store(suit)
 		for ring, core := range h.cores {
 			p.Kernel.Home(core, ring, suit)
@@ -77,21 +69,4 @@ func (h *homes) suit(now time.Duration, diverted []uint64) bool {
 	}
 	mean := atHomes / float64(len(h.cores))
 	return mean >= leastRate*passed.Seconds() && most <= mostAboveMean*mean && atHomes > all/2
-}
-
-// settle moves a worker home, or frees it, if that has changed.
-func (w *worker) settle() {
-	h := &w.Plane.rings.homes
-	if h.taken.Load() == w.atHome {
-		return
-	}
-	if w.atHome = !w.atHome; !w.atHome {
-		_ = unix.SchedSetaffinity(0, &h.allowed)
-		runtime.UnlockOSThread()
-		return
-	}
-	var own unix.CPUSet
-	own.Set(h.cores[w.index])
-	runtime.LockOSThread()
-	_ = unix.SchedSetaffinity(0, &own)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/kernel"
 	"github.com/harborline/harborline/internal/relay/ring"
+	"github.com/harborline/harborline/internal/sys/cpu"
 )
 
 // rings carry the packets of calls with browsers past the kernel's IP and UDP layers. Handshakes, and whatever is unusual, keep to the sockets.
@@ -80,6 +81,9 @@ func (r *rings) release() {
 
 // equip gives one of the browsers' workers its share, if there are any.
 func (r *rings) equip(w *worker) {
+	if r.homes.cores != nil {
+		w.home = cpu.NewHome(r.homes.cores[w.index], r.homes.cores)
+	}
 	if r.in != nil {
 		w.inlets = append(w.inlets, ringSource{r.in[w.index], w.Plane.Browsers.Number()})
 		w.outlets, w.ringed = append(w.outlets, newFrames(w.Plane, maps.Clone(r.out[w.index]))), true

@@ -3,11 +3,11 @@ package datapath
 import (
 	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/sys/cpu"
 	"github.com/harborline/harborline/internal/sys/mmsg"
 )
 
@@ -20,8 +20,8 @@ type worker struct {
 	outlets   []outlet
 	port      *batchedPort
 	index     int
-	// Only a worker with a ring has a home.
-	ringed, atHome bool
+	ringed    bool
+	home      cpu.Home
 	// taken counts packets since it last rested.
 	taken   int
 	napping bool
@@ -76,10 +76,9 @@ func (w *worker) run() {
 			fds = append(fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 		}
 	}
+	defer w.home.Stay(false)
 	for !w.port.stopped.Load() {
-		if w.ringed {
-			w.settle()
-		}
+		w.home.Stay(w.Plane.rings.homes.taken.Load())
 		for i, in := range w.inlets {
 			filled[i] = in.Fill(BatchSize)
 		}
@@ -119,9 +118,7 @@ func (w *worker) rest(fds []unix.PollFd, behind bool) {
 		_, _ = unix.Poll(fds, timeoutMs)
 		return
 	}
-	// Go's scheduler is not told. It would hand our place to another thread, and then watch every 20 µs for a while.
-	length := unix.NsecToTimespec(int64(nap))
-	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+	cpu.Nap(nap)
 }
 
 // An inbox is a socket as a Source.
