@@ -33,7 +33,8 @@ var layers = map[string]int{
 
 	"internal/driver": drivers, "internal/relay/server": drivers, "internal/relay/kernel": drivers, "internal/coordinator": drivers,
 	"backend": drivers, "internal/auth": drivers, "internal/client": drivers, "internal/relay/envelope": drivers, "internal/relay/ring": drivers, "internal/relay/datapath": drivers,
-	"internal/ops": drivers, "internal/sys": drivers,
+	"internal/relay/websocket": drivers,
+	"internal/ops":             drivers, "internal/sys": drivers,
 
 	"internal/gateway": programs, "internal/recorder": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -22,18 +21,22 @@ const (
 
 // A backlog holds what waits for one party's TLS connections. Media goes last, and not at all once it is old.
 type backlog struct {
-	ready chan struct{} // signalled while anything waits
+	// ready is called when pop may have something new.
+	ready func()
 
 	mu             sync.Mutex
-	signals, media []waiting
+	signals, media []queued
 	// sockets are the lane's connections. Between them they have no more than unacknowledged bytes on the link.
-	sockets        []*net.TCPConn
+	sockets        []rawConn
 	unacknowledged int
 	throttle       relay.Throttle
 	again          *time.Timer
 }
 
-type waiting struct {
+// A rawConn is the part of a syscall.RawConn by which the kernel is asked about a socket.
+type rawConn interface{ Control(func(fd uintptr)) error }
+
+type queued struct {
 	since  time.Duration
 	framed []byte
 }
@@ -46,11 +49,12 @@ var spareFrames = sync.Pool{New: func() any { return new(frameRoom) }}
 // recycle takes what pop returned, once it has been written.
 func recycle(framed []byte) { spareFrames.Put((*frameRoom)(framed[:cap(framed)])) }
 
-func newBacklog() *backlog { return &backlog{ready: make(chan struct{}, 1)} }
+func newBacklog(ready func()) *backlog { return &backlog{ready: ready} }
 
 // push copies a packet in, and reports false if that pushed the oldest out.
 func (b *backlog) push(now time.Duration, packet []byte) bool {
 	framed := wire.AppendFramed(spareFrames.Get().(*frameRoom)[:0], packet)
+	defer b.ready()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	queue := &b.signals
@@ -61,16 +65,24 @@ func (b *backlog) push(now time.Duration, packet []byte) bool {
 	if !fits {
 		*queue = (*queue)[1:]
 	}
-	*queue = append(*queue, waiting{now, framed})
-	b.signal()
+	*queue = append(*queue, queued{now, framed})
 	return fits
 }
 
-func (b *backlog) signal() {
-	select {
-	case b.ready <- struct{}{}:
-	default:
-	}
+// waiting reports whether anything is.
+func (b *backlog) waiting() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.signals)+len(b.media) > 0
+}
+
+// shed drops the pictures that came before some time, and counts them. A stamp has cleared the mark of sound, so they are known by size.
+func (b *backlog) shed(before time.Duration) (dropped int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	all := len(b.media)
+	b.media = slices.DeleteFunc(b.media, func(q queued) bool { return q.since < before && len(q.framed) > wire.PrefixSize+relay.MostSmall })
+	return all - len(b.media)
 }
 
 // pop returns the next packet to write, if any, and how many it dropped as too old.
@@ -91,9 +103,6 @@ func (b *backlog) pop(now time.Duration) (framed []byte, dropped int) {
 	*queue = slices.Delete(*queue, 0, 1)
 	b.unacknowledged += len(framed)
 	b.throttle.Wrote(now, len(framed))
-	if len(b.signals)+len(b.media) > 0 {
-		b.signal() // the next may go by another connection
-	}
 	return framed, dropped
 }
 
@@ -103,15 +112,15 @@ func (b *backlog) behind(now time.Duration) bool {
 		return false
 	}
 	strands := make([]relay.Strand, 0, wire.Strands)
-	for _, socket := range b.sockets {
-		strands = append(strands, strandOf(socket))
+	for _, s := range b.sockets {
+		strands = append(strands, strandOf(s))
 	}
 	b.unacknowledged = b.throttle.Look(now, strands)
 	if b.throttle.Open(now, b.unacknowledged) {
 		return false
 	}
 	if b.again == nil {
-		b.again = time.AfterFunc(askEvery, b.signal)
+		b.again = time.AfterFunc(askEvery, b.ready)
 	} else {
 		b.again.Reset(askEvery)
 	}
@@ -119,13 +128,13 @@ func (b *backlog) behind(now time.Duration) bool {
 }
 
 // watch counts a connection as one of the lane's, until undo.
-func (b *backlog) watch(socket *net.TCPConn) (undo func()) {
+func (b *backlog) watch(s rawConn) (undo func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sockets = append(b.sockets, socket)
+	b.sockets = append(b.sockets, s)
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.sockets = slices.DeleteFunc(b.sockets, func(s *net.TCPConn) bool { return s == socket })
+		b.sockets = slices.DeleteFunc(b.sockets, func(o rawConn) bool { return o == s })
 	}
 }

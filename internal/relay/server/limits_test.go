@@ -81,9 +81,9 @@ func TestOneTicketKeepsOneConnectionForEachLane(t *testing.T) {
 		a.dial("tcp", r.addr).join().reach(wire.Media, 100, b)
 	}
 	r.eventually("the lane's old connections to be closed", func() bool {
-		r.server.tls.mu.RLock()
-		defer r.server.tls.mu.RUnlock()
-		return len(r.server.tls.open) == 1
+		r.server.tls.mu.Lock()
+		defer r.server.tls.mu.Unlock()
+		return r.server.tls.lanes == 1
 	})
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,15 +12,13 @@ import (
 const inRecovery = 3
 
 // strandOf asks the kernel about a connection. It knows nothing of one that is closed.
-func strandOf(conn *net.TCPConn) (s relay.Strand) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) {
-			s.Unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				s.Trip = time.Duration(info.Rtt) * time.Microsecond
-				s.Resending, s.TimedOut = info.Ca_state >= inRecovery, info.Retransmits > 0
-			}
-		})
-	}
+func strandOf(conn rawConn) (s relay.Strand) {
+	_ = conn.Control(func(fd uintptr) {
+		s.Unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			s.Trip = time.Duration(info.Rtt) * time.Microsecond
+			s.Resending, s.TimedOut = info.Ca_state >= inRecovery, info.Retransmits > 0
+		}
+	})
 	return s
 }

@@ -18,14 +18,15 @@ func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
 	defer party.Close()
 	conn := must(listener.Accept()).(*net.TCPConn)
 	defer conn.Close()
-	b := newBacklog()
-	defer b.watch(conn)()
+	b, ready := signallingBacklog()
+	raw := must(conn.SyscallConn())
+	defer b.watch(raw)()
 
 	// The party reads nothing, so in the end its kernel acknowledges nothing.
 	media := append([]byte{byte(wire.Media)}, make([]byte, 1000)...)
 	conn.SetWriteDeadline(time.Now().Add(10 * time.Second))
 	const now = time.Second
-	for strandOf(conn).Unacknowledged < 200_000 {
+	for strandOf(raw).Unacknowledged < 200_000 {
 		if _, err := conn.Write(media); err != nil {
 			t.Fatal(err)
 		}
@@ -43,7 +44,7 @@ func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
 	go io.Copy(io.Discard, party)
 	for timeout := time.After(10 * time.Second); ; {
 		select {
-		case <-b.ready:
+		case <-ready:
 			if got, _ := b.pop(now); got != nil {
 				return
 			}
@@ -51,6 +52,16 @@ func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
 			t.Fatal("the media never left")
 		}
 	}
+}
+
+func signallingBacklog() (*backlog, chan struct{}) {
+	ready := make(chan struct{}, 1)
+	return newBacklog(func() {
+		select {
+		case ready <- struct{}{}:
+		default:
+		}
+	}), ready
 }
 
 // A firewall may forget one of a lane's connections. What that one holds is then never acknowledged.
@@ -61,8 +72,8 @@ func TestOneDeadConnectionDoesNotKeepMediaFromTheRestOfItsLane(t *testing.T) {
 	defer party.Close()
 	dead := must(listener.Accept()).(*net.TCPConn)
 	defer dead.Close()
-	b := newBacklog()
-	defer b.watch(dead)()
+	b, ready := signallingBacklog()
+	defer b.watch(must(dead.SyscallConn()))()
 
 	var err error
 	must(party.SyscallConn()).Control(func(fd uintptr) {
@@ -77,7 +88,7 @@ func TestOneDeadConnectionDoesNotKeepMediaFromTheRestOfItsLane(t *testing.T) {
 	b.push(now, []byte{byte(wire.Media)})
 	for timeout := time.After(10 * time.Second); ; {
 		select {
-		case <-b.ready:
+		case <-ready:
 			if got, _ := b.pop(now); got != nil {
 				return
 			}

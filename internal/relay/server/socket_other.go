@@ -2,11 +2,7 @@
 
 package server
 
-import (
-	"net"
-
-	"github.com/harborline/harborline/internal/relay"
-)
+import "github.com/harborline/harborline/internal/relay"
 
 // strandOf does not ask the kernel here, so no media is held back.
-func strandOf(*net.TCPConn) relay.Strand { return relay.Strand{} }
+func strandOf(rawConn) relay.Strand { return relay.Strand{} }
