@@ -168,7 +168,7 @@ func (s *Socket) Close() {
 func (s *Socket) read(p *port) {
 	buf := make([]byte, wire.MaxDatagram+1) // one more, so that a longer packet is not cut to a valid length
 	for failures := 0; failures < mostErrors; {
-		n, from, err := p.ReadFromUDPAddrPort(buf)
+		n, from, err := p.receive(buf)
 		if err != nil && n <= 0 { // Windows fails a packet that is too long, but fills the buffer
 			failures++
 			continue

@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,9 +33,11 @@ func (a kernelAlarm) Set(after time.Duration) {
 }
 
 func (a kernelAlarm) Wait() bool {
-	var rings [8]byte
-	_, err := a.file.Read(rings[:])
-	return err == nil
+	return a.raw.Read(func(fd uintptr) bool {
+		var rings uint64
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
+		return errno != unix.EAGAIN
+	}) == nil
 }
 
 func (a kernelAlarm) Close() { a.file.Close() }
