@@ -1,6 +1,6 @@
 // Package doctor tests a machine's networks against a cluster, with the sockets
 // and the packets that a call uses, and says what the results mean. It takes no
-// seat on any relay, and sends too little to measure bandwidth.
+// seat on any relay. Package precall does the measuring.
 package doctor
 
 import (
@@ -14,6 +14,8 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/driver/transport"
+	"github.com/harborline/harborline/internal/endpoint/precall"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -22,7 +24,7 @@ import (
 const (
 	// helloPatience allows for a satellite's handshake with a packet or two lost.
 	helloPatience = 8 * time.Second
-	// maxRelays keeps the probes to 150 small packets a second, to leave a thin link as it was.
+	// maxRelays leaves each about 40 of the small packets that are timed.
 	maxRelays = 3
 )
 
@@ -59,20 +61,8 @@ type Network struct {
 	Ways  []Way          `json:"ways"`
 }
 
-// A Way leads to a relay, or with no Relay to a coordinator's address mirror.
-type Way struct {
-	Relay string         `json:"relay,omitempty"`
-	Addr  netip.AddrPort `json:"addr"`
-	Addr6 netip.Addr     `json:"addr6,omitzero"`
-	TLS   bool           `json:"tls"`
-	Works bool           `json:"works"`
-	// Public is this machine's address as the other end saw it.
-	Public netip.AddrPort `json:"public,omitzero"`
-	// RTTMs is the median round trip, and SlowMs the 95th percentile. LossPct is there and back.
-	RTTMs   float64 `json:"rtt_ms"`
-	SlowMs  float64 `json:"slow_ms"`
-	LossPct float64 `json:"loss_pct"`
-}
+// A Way leads to a relay, or to a coordinator's address mirror.
+type Way = precall.Way
 
 // Examine takes a few seconds. It needs a join token, and fails only if that is refused or ctx ends.
 func Examine(ctx context.Context, coordinators []string, token, region string) (Findings, error) {
@@ -158,18 +148,18 @@ func greet(ctx context.Context, pin auth.Pin, access *transport.Access, token, r
 	return found, slices.MaxFunc(welcomes, func(a, b meet.Welcome) int { return len(a.Relays) - len(b.Relays) }), nil
 }
 
-func targetsOf(mirrors []netip.AddrPort, w meet.Welcome) (targets []target, err error) {
+func targetsOf(mirrors []netip.AddrPort, w meet.Welcome) (targets []precall.Target, err error) {
 	for _, e := range w.Relays[:min(len(w.Relays), maxRelays)] {
 		bearer, err := ticket.NewBearer(w.Ticket, w.Secret, e.ID, 0)
 		if err != nil {
 			return nil, err
 		}
 		for _, tls := range []bool{false, true} {
-			targets = append(targets, target{Way{Relay: e.ID, Addr: e.Addr, Addr6: e.Addr6, TLS: tls}, &bearer})
+			targets = append(targets, precall.Target{Way: Way{Relay: e.ID, Addr: e.Addr, Addr6: e.Addr6, TLS: tls}, Bearer: &bearer, Gauges: e.Features.Has(feature.Legs)})
 		}
 	}
 	for _, addr := range mirrors {
-		targets = append(targets, target{Way: Way{Addr: addr}})
+		targets = append(targets, precall.Target{Way: Way{Addr: addr}})
 	}
 	return targets, nil
 }
