@@ -23,6 +23,8 @@ type Hints struct {
 	Sparse bool
 	// Senders is how many parties send by the leg, if several do.
 	Senders int
+	// Relief, unless it is 0, says that the trouble which is known of the leg was another route's, and that it has at least this rate. It must be set before the first packet.
+	Relief Rate
 }
 
 // A Fate is what became of a packet on one leg.

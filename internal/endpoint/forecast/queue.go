@@ -92,6 +92,8 @@ type Move struct {
 	Why      Cause
 	At       Seconds
 	From, To string
+	// Rate is the least that a leg which is Relieved has.
+	Rate Rate
 }
 
 // A Cause is that of a Move.
@@ -105,6 +107,8 @@ const (
 	Switched
 	// Reprieve says that the relay To is alive, though it may have been given up for dead.
 	Reprieve
+	// Relieved is as Drained, and says that the leg's trouble was that of the route to the relay that is left.
+	Relieved
 )
 
 // A Loan is why one leg may learn from another.

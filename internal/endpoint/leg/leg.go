@@ -59,6 +59,8 @@ func (q *Queue) Reroute(m forecast.Move) (undone bool) {
 	switch m.Why {
 	case forecast.Died, forecast.Drained:
 		q.moved(m.At, m.From, m.To, m.Why == forecast.Died)
+	case forecast.Relieved:
+		q.relieve(m)
 	case forecast.Switched:
 		q.switched(m.At, m.To)
 	case forecast.Reprieve:

@@ -40,6 +40,8 @@ type Downlinks struct {
 	Maker forecast.Maker
 	// Queued, if set, says how much longer than a probe a packet took from its relay.
 	Queued func(at time.Duration, by route.Path, stamp wire.Stamp) time.Duration
+	// Relief, if set, gives the forecast.Hints.Relief of a new downlink.
+	Relief func(by route.Path) forecast.Rate
 	links  []*downlink
 }
 
@@ -178,6 +180,9 @@ func (d *Downlinks) link(now forecast.Seconds, key route.Path, stamp wire.Stamp)
 		}
 	} else if last != nil {
 		k.Estimator = d.Maker.NewEstimator(last.Model())
+	}
+	if d.Relief != nil {
+		k.Hints().Relief = d.Relief(key)
 	}
 	d.links = append(d.links, k)
 	return k

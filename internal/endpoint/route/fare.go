@@ -17,7 +17,7 @@ func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 			senders++
 		}
 		for _, w := range p.paths {
-			if w.busy(r.Now) && (in == nil || w.wanted > in.wanted) {
+			if w.busy(r.Now) && (in == nil || r.faresBefore(w, in)) {
 				in = w
 			}
 		}
@@ -25,6 +25,7 @@ func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 	if in == nil {
 		return nil, survey.Fare{}
 	}
+	r.surveyed = in.near
 	var fare survey.Fare
 	if r.config.Fare != nil {
 		fare = r.config.Fare(in.Path)
@@ -38,10 +39,28 @@ func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 	return &in.near.Lane, fare
 }
 
-// bypasses reports that a peer finds a relay better than the direct path: it says so, or its plan has already left that.
-func (p *peer) bypasses() bool {
+// faresBefore reports that one path in use speaks for the media before another. A plan may switch between two networks several times
+// a second, and rounds can only be compared within one, so the last lane keeps its place for as long as it is used at all.
+func (r *Router) faresBefore(w, other *path) bool {
+	keeps := func(w *path) bool { return w.near == r.surveyed && w.used(r.Now) }
+	if keeps(w) != keeps(other) {
+		return keeps(w)
+	}
+	return w.wanted > other.wanted
+}
+
+// Relief returns the rates to expect of our own leg of a path, if its relay rids us of a bad route. Otherwise they are 0.
+func (r *Router) Relief(by Path) [2]float64 {
+	if near, y, k := r.linkOf(by); k != nil {
+		return r.seats.Relief(y, &near.Lane)
+	}
+	return [2]float64{}
+}
+
+// bypasses reports whether a peer says that a relay is better than the direct path, and whether its plan has left that.
+func (p *peer) bypasses() (says, has bool) {
 	uses := func(direct bool) bool {
 		return p.has(func(w *path) bool { return w.peerUses != 0 && w.relay == nil == direct })
 	}
-	return uses(false) && !uses(true) || slices.ContainsFunc(p.where.lanes[:], func(l farLane) bool { return l.bypasses })
+	return slices.ContainsFunc(p.where.lanes[:], func(l farLane) bool { return l.bypasses }), uses(false) && !uses(true)
 }

@@ -50,7 +50,14 @@ func TestARelayThatIsSlowStillServesIfItIsTheOnlyOneAlive(t *testing.T) {
 
 // A calm party beats 25 times a second even with no media, and one with thin media sends about 10 packets in all.
 func TestALongSearchAsksFewerRelaysThanACalmCallSendsPackets(t *testing.T) {
-	w, phone, _ := surveying(t, feature.Legs, feature.Legs, 100)
+	t.Run("whole media", func(t *testing.T) { expectLongSearch(t, 0, 20) })
+	t.Run("thin media", func(t *testing.T) { expectLongSearch(t, 160*ms, 10) })
+}
+
+func expectLongSearch(t *testing.T, beat time.Duration, most int) {
+	w := newWorld(t, 1, append([]int{100}, make([]int, 11)...)...)
+	w.features[0], w.features[1], w.beat = feature.Legs, feature.Legs, beat
+	phone, _ := w.join(0, 25*ms), w.join(1, 5*ms)
 	w.run(5 * time.Second)
 	w.inUse().dead = true
 	w.run(10 * time.Second)
@@ -61,8 +68,8 @@ func TestALongSearchAsksFewerRelaysThanACalmCallSendsPackets(t *testing.T) {
 		}
 		return false
 	}
-	if w.run(20 * time.Second); requests > 20*10 {
-		t.Errorf("%.1f requests a second, want at most 10", float64(requests)/20)
+	if w.run(20 * time.Second); requests > 20*most {
+		t.Errorf("%.1f requests a second, want at most %d", float64(requests)/20, most)
 	}
 }
 

@@ -20,19 +20,23 @@ type bypass struct {
 	// Until said we find the home better, and until shunned both parties do. That has happened so many times.
 	said, shunned time.Duration
 	times         uint8
+	follows       bool
 }
 
 func (s *Seats) weighDirect() {
 	x, b := s.explorer, &s.explorer.bypass
+	b.follows = s.call.Bypassed && (b.follows || s.Bypasses())
 	if b.hints = survey.Nothing; x.fare.Trip == 0 || s.ShunsDirect() {
 		return
 	}
 	home := s.order[0]
 	f := x.Bypass(s.Now, home.topic(), x.fare)
+	x.trains.Credit(s.Now, home.topic(), x.fare, &f)
 	x.fare.Longer = max(x.fare.Trip-x.lane.Least, 0) / 2
 	if f.Gain(x.fare) >= bypassFrom && !s.full(home, s.priority()) {
 		b.said = s.Now + saidFor
-	} else if b.hints = f.Hints; s.call.Bypassable && home.gauges() {
+		s.noteRelief(home, f)
+	} else if b.hints = f.Hints; (s.call.Bypassable || s.call.Bypassed) && home.gauges() {
 		b.hints = max(f.Hints, f.Lacks)
 	}
 	if s.Bypasses() && s.call.Bypassable {
@@ -44,4 +48,7 @@ func (s *Seats) weighDirect() {
 func (s *Seats) Bypasses() bool { return s.explorer != nil && s.Now < s.explorer.bypass.said }
 
 // ShunsDirect reports that both parties have lately found so.
-func (s *Seats) ShunsDirect() bool { return s.explorer != nil && s.Now < s.explorer.bypass.shunned }
+// We also follow a peer whose plan has left the path, for as long as it stays away, if we found the home better when it went.
+func (s *Seats) ShunsDirect() bool {
+	return s.explorer != nil && (s.Now < s.explorer.bypass.shunned || s.explorer.bypass.follows)
+}

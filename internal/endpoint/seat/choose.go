@@ -15,6 +15,8 @@ import (
 const (
 	// A gain of urgentFrom is about that of 10% less loss, or of a fifth more rate. It is taken at once, on one party's word.
 	urgentFrom = 0.3
+	// A gain wavers by about so much from round to round, which must not call off a move that is waiting.
+	wavering = 0.05
 	// A relay that only passes small packets costs narrowPrice.
 	narrowPrice = 2.0
 	// One that says that it ails needs its calls gone, so any detour on which they can play gains ailingGain. That is in no hurry.
@@ -192,6 +194,9 @@ func (s *Seats) cheaperHome() (to *Relay, why cause) {
 	var best bargain
 	for _, y := range s.order[1:] {
 		b := s.bargain(y)
+		if s.move.why == poor || s.move.why == abroad {
+			b.gain += min(wavering, max(urgentFrom-wavering-b.gain, 0))
+		}
 		if b.spoiled {
 			y.spoiled = s.Now + spoiledFor
 		}

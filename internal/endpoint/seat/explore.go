@@ -24,11 +24,15 @@ const (
 // An explorer is what a party has found of its legs, and when it will look again.
 type explorer struct {
 	survey.Survey
-	pace survey.Pace
-	fare survey.Fare
+	pace   survey.Pace
+	trains survey.Trains
+	fare   survey.Fare
+	past   survey.Past
 	// lane is the one that is surveyed: that which the media uses.
 	lane  *Lane
 	found []finding
+	// reliefs are the relays that have lately been found to rid the lane of a bad route.
+	reliefs []relief
 	// bypass compares our leg to the home with the direct path, while the media is on that.
 	bypass bypass
 }
@@ -72,6 +76,7 @@ func (s *Seats) weigh() {
 		allowed[survey.Up], allowed[survey.Down] = survey.Least(allowed[survey.Up], ceiling), survey.Least(allowed[survey.Down], ceiling*float64(x.fare.Senders))
 	}
 	home := s.order[0]
+	x.fare.Late = x.HeldBack()
 	if k := home.Link(x.lane); k != nil {
 		rtt, loss := k.Measured()
 		x.fare.Longer = max(rtt-x.lane.Least-s.tabled(home, nil), 0)
@@ -82,6 +87,8 @@ func (s *Seats) weigh() {
 	if x.fare.Measured() {
 		s.Reached(s.Now + fareEvery)
 	}
+	x.past.Follow(s.Now, x.fare)
+	x.trains.Follow(s.Now, home.topic(), x.fare)
 	s.weighDirect()
 	x.pace.Follow(s.Now, x.fare)
 	for _, y := range s.order[1:] {
@@ -95,6 +102,10 @@ func (s *Seats) weigh() {
 		if !y.gauges() || !home.gauges() {
 			f.Lacks = min(f.Lacks, survey.Probes)
 		}
+		if x.fare.Trip == 0 || !x.trains.Passed(s.Now, home.topic()) {
+			x.trains.Credit(s.Now, y.topic(), x.fare, &f)
+		}
+		s.noteRelief(y, f)
 		x.found = append(x.found, finding{y, f})
 	}
 }
@@ -167,11 +178,15 @@ func (s *Seats) explore(send func(wire.Datagram)) {
 	for _, p := range prospects {
 		hinted = max(hinted, p.need)
 	}
+	s.sendTrain(prospects, send)
 	need := max(hinted, x.bypass.hints)
 	if slices.ContainsFunc(x.found, func(f finding) bool { return f.Queued > x.pace.Gauged() }) {
 		need = survey.Gauges
 	}
 	at, size := x.pace.Next(x.fare, need)
+	if size > 0 && x.Crowded(s.Now, s.order[0].topic()) { // the bottleneck is no route's, and Gauges would only add to it
+		return
+	}
 	if alone := len(prospects) == 0 && x.fare.Trip == 0; alone || !s.Reached(at) || !s.mayAsk() {
 		return
 	}
@@ -203,6 +218,9 @@ func (s *Seats) survey(y *Relay, size int, send func(wire.Datagram)) {
 	y.surveyed = s.Now
 	s.asking.Spend(s.Now, s.config.AskEvery)
 	s.sendProbe(y, k, wire.Probe{Cookie: k.cookie}, send)
+	if x.fare.Reliable && y == s.order[0] { // it would wait behind the media
+		size = 0
+	}
 	if size == 0 || !y.gauges() || !k.hasCookie(s.Now) {
 		x.Sent(s.Now, y.topic(), k.counter, 0, x.fare)
 		return

@@ -14,10 +14,12 @@ const (
 	heldBack = 900 * time.Millisecond
 	// A reply is missed once it is overdue behind another's, beyond their difference in distance.
 	overdue = 120 * time.Millisecond
-	// A delay must show in so many rounds running, since a radio may stall between any two packets.
+	// agreeing is in how many rounds running a delay must show, since a radio may stall between any two packets.
 	agreeing = 3
 	// Loss is believed at sureLoss standard deviations, which is seven misses to none, and is worth more rounds from hintedLoss.
 	sureLoss, hintedLoss = 2.5, 1.4
+	// Each miss of the relay's own asks for surerEach more, up to surerUpTo. A lossy access link makes such leads by chance, round after round.
+	surerEach, surerUpTo = 0.25, 4
 	// settledRounds would have shown the loss of a spoiled route.
 	settledRounds = 10
 	// A route that is the bottleneck holds a frame for longer than leastQueue, much of the time.
@@ -43,6 +45,8 @@ type Finding struct {
 	// Longer is of the round trip, and Lossier is there and back. Thinner is a price.
 	Longer           time.Duration
 	Lossier, Thinner float64
+	// Rate is what Gauges have shown of the relay, each way in which it is wider. Otherwise it is 0.
+	Rate [2]float64
 	// Hints is set while the newest rounds favour the relay more than the finding does. Lacks is set until it would have shown any fault.
 	Hints, Lacks Need
 	// Queued, unless it is 0, is when the newest round was sent, in which the home's route had a queue of its own. That is a reason to gauge any relay.
@@ -62,13 +66,15 @@ type tally struct {
 	// queued is when the newest was sent, if it had no Gauges and the second's probe met a queue that the first's did not. Only
 	// relays that are about as near can show that, since their replies meet the same queue on the way back.
 	queued time.Duration
+	// ownQueue says that the newest few all did.
+	ownQueue bool
 	// rates are on the way out and on the way back.
 	rates [2]stretches
 }
 
 // samples keeps the first few that it is given.
 type samples[T any] struct {
-	of [max(agreeing, gaugedRounds)]T
+	of [mostRounds]T
 	n  int
 }
 
@@ -77,6 +83,9 @@ func (s *samples[T]) add(v T) {
 		s.of[s.n], s.n = v, s.n+1
 	}
 }
+
+// newest returns up to so many.
+func (s *samples[T]) newest(n int) []T { return s.of[:min(s.n, n)] }
 
 // Compare finds how the leg to y differs from that to the home, for a party that fares so.
 func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Finding) {
@@ -107,11 +116,12 @@ func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Fi
 		}
 		ours, theirs = nil, nil
 	}
-	if fare.Reliable { // a probe waits behind its own connection's media and resends, which is no fault of the relay's
-		return Finding{Known: nearest != 0 && homeNearest != 0, Longer: farther}
+	if fare.Reliable {
+		return s.compareReliable(now, y, home, &t, fare)
 	}
 	t.findDelay(&f)
-	t.findLoss(&f)
+	t.findLoss(&f, fare)
+	t.ownQueue = f.Known && farther < 2*leastQueue && f.Longer < farther-leastQueue
 	t.findRate(&f, fare)
 	return f
 }
@@ -143,9 +153,6 @@ func (s *Survey) missed(now time.Duration, answered *trip, least, farther time.D
 // addDelay takes a round that both relays answered. The access link may have stalled between the two replies, and that time is not the
 // route's. Where it has a queue, that swings, so it takes more to hint at anything.
 func (t *tally) addDelay(ours, theirs *trip, least, farther time.Duration) {
-	if t.longer.n >= agreeing {
-		return
-	}
 	longer, swing := ours.probe.back-theirs.probe.back, (ours.took()-least)/2
 	credible := min(farther, longer+theirs.probe.stalled-ours.probe.stalled)
 	if min(ours.took(), theirs.took()) >= heldBack {
@@ -166,7 +173,7 @@ func (t *tally) findDelay(f *Finding) {
 	if t.longer.n == 0 {
 		return
 	}
-	f.Longer, f.Known = slices.Max(t.longer.of[:min(t.longer.n, agreeing)]), t.longer.n >= agreeing
+	f.Longer, f.Known = slices.Max(t.longer.newest(agreeing)), t.longer.n >= agreeing
 	if !f.Known {
 		f.Longer = max(f.Longer, 0)
 	}
@@ -176,18 +183,18 @@ func (t *tally) findDelay(f *Finding) {
 }
 
 // findLoss is McNemar's test. Loss on the access link takes either relay's packet as often as the other's.
-func (t *tally) findLoss(f *Finding) {
+func (t *tally) findLoss(f *Finding, fare Fare) {
 	lead := float64(t.wins - t.losses)
 	deviations := lead / math.Sqrt(max(float64(t.wins+t.losses), 1))
 	switch {
-	case deviations >= sureLoss:
-		f.Lossier, f.Known = -lead/float64(t.rounds), true
+	case deviations >= sureLoss+surerEach*float64(min(t.losses, surerUpTo)):
+		f.Lossier, f.Known = -min(lead/float64(t.rounds), fare.mostLoss()), true
 	case deviations >= hintedLoss || t.lastWon && lead > 0:
 		f.Hints = Probes
 	case deviations <= -hintedLoss:
 		f.Lossier = -lead / float64(t.rounds)
 	}
-	if t.rounds < settledRounds {
+	if t.rounds < agreeing || t.rounds < settledRounds && fare.Measured() { // with no picture, a mistake costs less than the rounds
 		f.Lacks = Probes
 	}
 }

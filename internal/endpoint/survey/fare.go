@@ -15,18 +15,26 @@ const (
 type Fare struct {
 	// Rate is in bytes a second, each way, or 0 if no media measures it.
 	Rate [2]float64
+	// Policed, unless it is 0 or over that, is the rate of a policer that the media has met.
+	Policed [2]float64
 	// Allowed, unless it is 0, is the most that a limit or a relay's ceiling lets it use. No other path would give it more.
 	Allowed [2]float64
+	// Spread is how far each Rate wavers, in natural logs.
+	Spread [2]float64
 	// Senders is how many others share the way down.
 	Senders int
-	// Loss is that of the worse direction.
-	Loss float64
+	// Loss is that of the worse direction, and BothWays that there and back.
+	Loss, BothWays float64
+	// Queue is the longest that the newest packets waited, either way.
+	Queue time.Duration
 	// Longer is by how much the round trip to the home exceeds the shortest that any relay has had.
 	Longer time.Duration
 	// Trip, on a direct path, is the round trip that its frames' delay would leave for our own leg to a relay. Otherwise it is 0.
 	Trip time.Duration
-	// Reliable says that the leg is over TCP, where only the shortest round trips can be compared.
+	// Reliable says that the leg is over TCP, where nothing is lost.
 	Metered, Reliable bool
+	// Late says that replies are held back.
+	Late bool
 }
 
 // Measured reports that media has measured the leg.
@@ -34,6 +42,47 @@ func (f Fare) Measured() bool { return f.Rate != [2]float64{} }
 
 // Least returns the lower of two rates, where 0 is none.
 func Least(a, b float64) float64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// policed is the rate of the tighter policer, or 0.
+func (f Fare) policed() (rate float64) {
+	for way, policer := range f.Policed {
+		if policer <= f.Rate[way] {
+			rate = Least(rate, policer)
+		}
+	}
+	return rate
+}
+
+// width is the rate of the thinner direction, but for a policer. A leg that is held to one has been found to be far wider.
+func (f Fare) width() (rate float64) {
+	const atLeast = 4
+	for way, found := range f.Rate {
+		if policer := f.Policed[way]; policer <= found && found < 1.5*policer {
+			found = atLeast * policer
+		}
+		rate = Least(rate, found)
+	}
+	return rate
+}
+
+// mostLoss is the most that the home's route can lose there and back, by what the media has met. A policer or a long queue hides that.
+func (f Fare) mostLoss() float64 {
+	const doubt = 0.05
+	if !f.Measured() || f.policed() > 0 || f.Queue > overdue {
+		return 1
+	}
+	return 3*f.Loss + doubt
+}
+
+// scarce reports that sound or the floor needs every byte. With late feedback that is so well above the floor, since a
+// queue that a round adds to is not heard of for seconds.
+func (f Fare) scarce() bool {
+	const floor, lateFloor = 250_000 / 8, 450_000 / 8
+	if f.Late {
+		return f.Measured() && (f.rate() < lateFloor || f.policed() > 0)
+	}
+	return f.Measured() && f.rate() < floor
+}
 
 // wanted is the most that the party has a use for, one way.
 func (f Fare) wanted(way int) float64 {
@@ -45,7 +94,7 @@ func (f Fare) wanted(way int) float64 {
 
 // thin is the most that a higher rate could give each frame, one way.
 func (f Fare) thin(way int) float64 {
-	if f.Rate[way] == 0 || f.Reliable {
+	if f.Rate[way] == 0 {
 		return 0
 	}
 	return thinness(f.Rate[way], f.wanted(way))

@@ -30,7 +30,9 @@ const (
 	quickShare = 0.2
 	// All rounds together keep to goodShare of the rate, and to poorShare with a regret of 1. They may run ahead of that by saved.
 	goodShare, poorShare = 0.008, 0.04
-	saved                = 12 * time.Second
+	// Where every byte is needed they keep to scarceShare, and none is sent that nothing hints at.
+	scarceShare = 0.015
+	saved       = 12 * time.Second
 	// A regret that is startling above its mean over usualFor brings startledRounds quick ones.
 	startling      = 0.35
 	usualFor       = 3 * time.Second
@@ -74,6 +76,9 @@ func (p *Pace) Next(f Fare, need Need) (at time.Duration, size int) {
 	rate, rest := f.regret()
 	gauge := min(max(int(gaugeLasts*f.rate()), leastGauge), wire.BaseDatagram)
 	probes, gauges := p.probed+f.watchGap(0, rate+rest), p.gauged+gaugesRarer*f.watchGap(gauge, rate)
+	if f.policed() > 0 || f.scarce() { // a pair would pass in a policer's bucket
+		gauges = p.gauged + time.Hour
+	}
 	if need == Gauges {
 		gauges = max(p.probed+quickGap, p.gauged+f.takes(gauge, quickShare))
 	}
@@ -91,7 +96,11 @@ func (p *Pace) Gauged() time.Duration { return p.gauged }
 
 // Spend notes a round to so many relays, with Gauges of the given size or none.
 func (p *Pace) Spend(now time.Duration, f Fare, relays, size int) {
-	p.spent = max(p.spent, now) + f.takes(size, goodShare+(poorShare-goodShare)*min(f.Regret(), 1))*time.Duration(relays)/(Width+1)
+	share := goodShare + (poorShare-goodShare)*min(f.Regret(), 1)
+	if f.scarce() {
+		share = min(share, scarceShare)
+	}
+	p.spent = max(p.spent, now) + f.takes(size, share)*time.Duration(relays)/(Width+1)
 	if p.probed, p.owed = now, max(p.owed-1, 0); size > 0 {
 		p.gauged = now
 	}
@@ -99,11 +108,15 @@ func (p *Pace) Spend(now time.Duration, f Fare, relays, size int) {
 
 // rate is what the shares are of.
 func (f Fare) rate() float64 {
-	const most = 2_500_000 / 8 // that a party sends
+	const most, leastReliable = 2_500_000 / 8, 400_000 / 8 // the first is all that a party sends
 	if !f.Measured() {
 		return unknownRate
 	}
-	return min(Least(Least(f.Rate[Up], f.Rate[Down]), Least(f.Allowed[Up], f.Allowed[Down])), most)
+	rate := Least(f.Rate[Up], f.Rate[Down])
+	if f.Reliable && !f.Late { // what TCP leaves of a lossy route says little of the access link
+		rate = max(rate, leastReliable)
+	}
+	return min(Least(rate, Least(f.Allowed[Up], f.Allowed[Down])), most)
 }
 
 // takes is how long a round lasts at a share of the rate.
@@ -117,7 +130,7 @@ func (f Fare) takes(size int, share float64) time.Duration {
 
 // watchGap is the wait between rounds that nothing hints at.
 func (f Fare) watchGap(size int, regret float64) time.Duration {
-	if regret < leastRegret {
+	if regret < leastRegret || f.scarce() {
 		return time.Hour
 	}
 	share := watchShare * min(regret, 1)

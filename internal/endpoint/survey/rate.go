@@ -12,6 +12,8 @@ import (
 
 const (
 	gaugedRounds = 4
+	// Where they waver too much for that, mostAgree of mostRounds are as sure.
+	mostRounds, mostAgree = 10, 7
 	// Two stretches that differ by under leastStretch, or under leastWider of the shorter, may differ by chance.
 	leastStretch = 3 * time.Millisecond
 	leastWider   = 0.6
@@ -25,6 +27,15 @@ type stretch struct {
 
 // stretches are the newest first.
 type stretches struct{ samples[stretch] }
+
+// rate is the relay's, by all of them together.
+func (s *stretches) rate() float64 {
+	size, took := 0.0, wire.ClockStep
+	for _, m := range s.newest(gaugedRounds) {
+		size, took = size+m.size, took+max(m.ours, 0)
+	}
+	return size / took.Seconds()
+}
 
 // stretch returns how far the large packet fell behind, one way, and how many bytes came in between. On the way up, none can.
 func (t *trip) stretch(way int) (by time.Duration, between float64, known bool) {
@@ -74,18 +85,26 @@ func (t *tally) agreed(way int, fare Fare) float64 {
 	if s.n < gaugedRounds {
 		return 0
 	}
-	var prices [gaugedRounds]float64
-	for i, m := range s.of[:gaugedRounds] {
+	var prices [mostRounds]float64
+	for i, m := range s.newest(mostRounds) {
 		prices[i] = m.thinner(way, fare)
 	}
-	slices.Sort(prices[:])
-	return max(prices[1], 0) + min(prices[gaugedRounds-1], 0)
+	slices.Sort(prices[:gaugedRounds])
+	against, inFavour := prices[1], prices[gaugedRounds-1]
+	if t.ownQueue { // which shows that the bottleneck is the route's
+		inFavour = prices[gaugedRounds-2]
+	}
+	if lately := prices[1] < 0; lately {
+		slices.Sort(prices[:])
+		inFavour = min(inFavour, prices[mostAgree-1])
+	}
+	return max(against, 0) + min(inFavour, 0)
 }
 
 // hints reports that the newest round shows the home to be thinner, or all those before it.
 func (t *tally) hints(way int, fare Fare) bool {
 	s, showing := &t.rates[way], 0
-	for i, m := range s.of[:s.n] {
+	for i, m := range s.newest(gaugedRounds) {
 		if m.thinner(way, fare) >= -hint {
 			continue
 		}
@@ -105,6 +124,11 @@ func (t *tally) findRate(f *Finding, fare Fare) {
 	}
 	up, down := t.agreed(Up, fare), t.agreed(Down, fare)
 	f.Thinner = max(up, down, 0) + min(up, down, 0)
+	for way, price := range [...]float64{up, down} {
+		if price < 0 {
+			f.Rate[way] = t.rates[way].rate()
+		}
+	}
 	if f.Thinner != 0 {
 		return
 	}

@@ -43,9 +43,9 @@ type trip struct {
 	probe, gauge, echo timing
 	// direct is how a direct path fared when it was sent.
 	direct struct {
-		rate [2]float32
-		loss float32
-		trip time.Duration
+		rate        [2]float32
+		loss        float32
+		trip, queue time.Duration
 	}
 }
 
@@ -78,7 +78,8 @@ func (s *Survey) Sent(now time.Duration, relay wire.Topic, counter uint32, size 
 	}
 	s.trips = append(slices.Delete(s.trips, 0, old), trip{relay: relay, size: uint16(size), counter: counter, sent: now})
 	t := &s.trips[len(s.trips)-1]
-	t.direct.rate, t.direct.loss, t.direct.trip = [2]float32{float32(fare.Rate[Up]), float32(fare.Rate[Down])}, float32(fare.Loss), fare.Trip
+	t.direct.rate, t.direct.loss, t.direct.trip = [2]float32{float32(fare.Rate[Up]), float32(fare.Rate[Down])}, float32(fare.BothWays), fare.Trip
+	t.direct.queue = fare.Queue
 }
 
 // Probed takes the reply to a Probe, with the relay's clock.
@@ -113,6 +114,39 @@ func (s *Survey) find(relay wire.Topic, counter uint32) *trip {
 	}
 	return nil
 }
+
+// HeldBack reports that every reply to the newest round that was answered came as late as feedback may.
+func (s *Survey) HeldBack() (held bool) {
+	for i := len(s.trips) - 1; i >= 0 && s.trips[i].sent >= s.reached; i-- {
+		if t := &s.trips[i]; t.answered() {
+			if held = t.took() >= heldBack; !held {
+				return false
+			}
+		}
+	}
+	return held
+}
+
+// Blind reports that replies may be held back, so that no round can soon tell anything.
+func (s *Survey) Blind() bool { return s.HeldBack() || s.Awaited() >= 2 }
+
+// Crowded reports that the access link has a queue, which the newest round met on its way to a relay that has none of the media.
+func (s *Survey) Crowded(now time.Duration, home wire.Topic) bool {
+	const queue, lasts = 60 * time.Millisecond, 500 * time.Millisecond
+	crowded, sent := false, time.Duration(0)
+	for i := len(s.trips) - 1; i >= 0 && s.trips[i].sent >= max(sent, now-memory); i-- {
+		if t := &s.trips[i]; t.relay != home && t.answered() {
+			if now > t.probe.back+lasts || t.took() >= heldBack || t.took() < s.least(t.relay)+queue {
+				return false
+			}
+			crowded, sent = true, t.sent
+		}
+	}
+	return crowded
+}
+
+// Reached is when the newest Probe that has been answered was sent.
+func (s *Survey) Reached() time.Duration { return s.reached }
 
 // Awaited is how many of the newest rounds no relay has answered.
 func (s *Survey) Awaited() (rounds int) {

@@ -77,7 +77,12 @@ func TestARoutesTroubleIsFound(t *testing.T) {
 	if f := surveyed(1, rates(500, 700), hop{up: 500, down: 5000}, hop{down: 700}, hop{}); f.Thinner > -0.5 {
 		t.Errorf("thin on the way down, behind a thinner uplink: %+v", f)
 	}
-	if f := surveyed(1, rates(4000, 8000), access, hop{loss: 0.45}, hop{}); f.Lossier > -0.25 {
+	fare := rates(4000, 8000)
+	if f := surveyed(1, fare, access, hop{loss: 0.45}, hop{}); f.Lossier < -0.05 {
+		t.Errorf("lossy, though the media loses nothing: %+v", f)
+	}
+	fare.Loss = 0.25
+	if f := surveyed(1, fare, access, hop{loss: 0.45}, hop{}); f.Lossier > -0.25 {
 		t.Errorf("lossy: %+v", f)
 	}
 	if f := surveyed(1, rates(4000, 8000), access, hop{delay: 300 * ms}, hop{}); !f.Known || f.Longer > -550*ms {

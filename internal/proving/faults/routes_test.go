@@ -132,6 +132,79 @@ func TestACallGoesAbroadWhileItsRegionsRoutesAreBadAndThenComesBack(t *testing.T
 	}
 }
 
+// onlyClean starts a relayed pair whose routes to all but one relay have been changed so.
+func onlyClean(t *testing.T, network, clean string, change func(*scenario.Link)) *simtest.Call {
+	s := routesScenario(t, network, relayed)
+	spoil(s, cleanRoute, time.Hour, allBut(clean)...)
+	for i, c := range s.Core {
+		if c.Link.Trace != nil {
+			change(&s.Core[i].Link)
+		}
+	}
+	return startSurveying(t, s, sim.Options{})
+}
+
+func TestACallLeavesRoutesWithAPolicerOrABucket(t *testing.T) {
+	need.Time(t)
+	for name, change := range map[string]func(*scenario.Link){
+		"a policer": func(k *scenario.Link) { k.Policer = &scenario.Policer{Kbps: 600, BurstBytes: 10000} },
+		"a shaper":  func(k *scenario.Link) { k.Trace, k.Kbps, k.BucketBytes, k.QueueBytes = nil, 600, 1500, 30000 },
+	} {
+		for _, clean := range nearRelays {
+			t.Run(fmt.Sprint(name, " but to ", clean), func(t *testing.T) {
+				t.Parallel()
+				c := onlyClean(t, lte+"}", clean, change)
+				c.Run(8 * time.Second)
+				expectBy(t, c, clean)
+			})
+		}
+	}
+}
+
+func TestACallOverTLSFindsTheOneRelayWhoseRouteIsClean(t *testing.T) {
+	need.Time(t)
+	const blocked = "{name: n, up: {kbps: 6000, delay: 25ms, udp: blocked}, down: {kbps: 12000, delay: 25ms, udp: blocked}}"
+	for name, fault := range routeFaults {
+		for _, clean := range nearRelays {
+			t.Run(fmt.Sprint(name, " but to ", clean), func(t *testing.T) {
+				t.Parallel()
+				s := routesScenario(t, blocked, relayed)
+				spoil(s, fault, time.Hour, allBut(clean)...)
+				c := startSurveying(t, s, sim.Options{})
+				c.Run(spoils + 12*time.Second)
+				expectBy(t, c, clean)
+			})
+		}
+	}
+}
+
+func TestThePictureIsSharpWithinASecondOfLeavingAThrottledRoute(t *testing.T) {
+	need.Time(t)
+	for _, clean := range nearRelays {
+		t.Run(clean, func(t *testing.T) {
+			t.Parallel()
+			s := routesScenario(t, lte+"}", relayed)
+			spoil(s, routeFaults["throttled"], time.Hour, allBut(clean)...)
+			c := startSurveying(t, s, sim.Options{})
+			c.Run(spoils)
+			for waited := 0; playsBy(c, "clinic") != "relay:"+clean && waited < 50; waited++ {
+				c.Run(100 * time.Millisecond)
+			}
+			played := func() (bytes int) {
+				for _, p := range record.All[record.Play](c.Records()["clinic"]) {
+					bytes += p.Bytes
+				}
+				return bytes
+			}
+			before := played()
+			c.Run(time.Second)
+			if kbps := (played() - before) / 125; kbps < 1000 {
+				t.Errorf("%d kbit/s played in the second after the move, want 1,000", kbps)
+			}
+		})
+	}
+}
+
 // What goes to relays that have no seat of the call's is two thirds of a round, and most of what is routine.
 func TestExploringMovesNoCallWhoseAccessLinkIsToBlameAndCostsLittle(t *testing.T) {
 	need.Time(t)
@@ -140,6 +213,7 @@ func TestExploringMovesNoCallWhoseAccessLinkIsToBlameAndCostsLittle(t *testing.T
 		most      float64
 	}{
 		{"good", "kbps: 6000", 0.01}, {"thin", "kbps: 500", 0.05}, {"lossy", "kbps: 3000, loss_pct: 12", 0.05}, {"shaped", "kbps: 700, bucket_bytes: 3000", 0.05},
+		{"policed", "kbps: 6000, policer: {kbps: 600, burst_bytes: 10000}", 0.05}, {"thin, over TLS", "kbps: 600, udp: blocked", 0.05},
 	} {
 		t.Run(link.name, func(t *testing.T) {
 			t.Parallel()
@@ -159,7 +233,10 @@ func TestExploringMovesNoCallWhoseAccessLinkIsToBlameAndCostsLittle(t *testing.T
 			for _, id := range allBut(home) {
 				elsewhere += sent[id]
 			}
-			if share := 1.5 * elsewhere / sent[home]; share > link.most {
+			if link.name != "policed" { // whose trains go only to other relays
+				elsewhere *= 1.5
+			}
+			if share := elsewhere / sent[home]; share > link.most {
 				t.Errorf("exploring took %.1f%% of the bytes, want at most %.0f%%", 100*share, 100*link.most)
 			} else {
 				t.Logf("%.2f%%", 100*share)
