@@ -31,3 +31,9 @@ type Stay interface {
 	Heard(now time.Duration, from wire.Slot)
 	Leave(now time.Duration)
 }
+
+// A calmStay is one that can hear of removals by the relays' digests.
+type calmStay interface {
+	// FetchDigest has ask send a request if one is due, and returns when to call it again.
+	FetchDigest(now time.Duration, ask func(try int, m wire.DigestAsk) (rtt time.Duration)) (next time.Duration)
+}

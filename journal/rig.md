@@ -1,0 +1,35 @@
+# A rig that can answer at full size
+
+**Problem.** [The first run at full size](full-size.md) was void by our own rule, and could not say whether the stalls of 41% of the other calls were the product's or the rig's.
+Its shims took as much CPU as the relays, any process that fell 100 ms behind voided all of it, and a thin call cost a relay nothing, so squeezing would only have been more seats.
+
+## Decision
+
+- **Each relay takes the bundles itself** (`relay --in-scenario`). It is the real server, with its housekeeping, health and publishing, and a card for bundles beside its port. The shim is deleted.
+- **A beat carries the weight of the media that it stands for,** by the ceiling that its sender has heard. The card adds those up for each copy that the relay sends, and loses what would need more than 1.25 times the declared capacity. The simulator has the same weights.
+- **A slow relay is part of the test.** `--slow` stops a relay's process for 0.1 to 0.5 s and lets it run for 0.1 to 0.3, from before the ramp. Its lateness voids nothing.
+- **Only a generator's lateness sets a wait aside:** if it was over 100 ms behind between 0.5 s before the wait began and 1.5 s after. How long the wait took has no say. The table shows how many of those were late, and over a tenth voids the run.
+- **Nine parties in ten are pages** toward the coordinators, which may be several cells, and all may be calm.
+- **The judge prints the three tables:** each phase beside its limit, each role's cores, and why the last were last. It has two more goals: packets 3 s after a fault, and new seats in a calm minute.
+
+| Option | Verdict |
+|---|---|
+| The shim, with fewer system calls | Segmentation needs one source for a batch, and each party has its own. Each packet would still cross the kernel twice. |
+| Set aside a whole generator that was ever behind | Only 21 of 60 stayed within 100 ms for half a minute of the first run, so nearly every run would be void. |
+| Leave a generator's late time unscored, as a party's stall is | A failover's clock would start after it, which flatters. |
+| The weight in the beat's own bytes | It would redraw every simulated fleet. It is in the bundle's header. |
+| Start the ramp from prepared tickets | Those calls would not be in the roster, whose size is part of the question. Cells shorten the ramp instead. |
+| Cheaper thin calls | Not built. Half of a generator's time is the product's router, waiting for memory, and the largest single function has 4%. At 1,100 calls a core they cost 270 cores at full size, which a short ramp makes affordable. |
+
+## What failed
+
+**Pages that are not calm swamp the rig before the coordinators.** With nine in ten as pages and no digests, 1,875 calls put two generators 28 s behind, on a busy machine: each page holds a watch over TLS. With `--features calm`, one generator played 1,500 on 1.8 cores.
+
+With no relay up, by our own mistake, 4,400 waiting parties sent 2,500 to 4,500 Hellos a second for as long as that lasted.
+
+Our first test of setting aside a slow relay began to starve it at 0 s, and so counted its calls' one move as restlessness: 70 new seats a minute for 100 calls. Starved from before the ramp, it was 3.7 and 5.1.
+
+## The question for borrowed machines
+
+One machine plays about 15,000 calls. It cannot show what a full relay, a generator and a cell each cost on machines of their own, nor whether cells, digests and squeezing hold together at 300,000.
+An eighth of the fleet answers the first, and sizes the second.
