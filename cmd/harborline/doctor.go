@@ -19,8 +19,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Test this machine's network against a cluster",
-		Long: "Test the coordinators, UDP and TLS to the relays, NAT, round trip and loss, and say what they mean for a call.\n" +
-			"It measures bandwidth too, if a relay offers that. It exits with 1 if no call could be made.\n" +
+		Long: "Test the coordinators, UDP and TLS to the relays, NAT, round trip, loss and bandwidth, and say what they mean for a call.\n" +
+			"It exits with 1 if no call could be made.\n" +
 			"Give a user a token for a call that nobody will make: harborline token doctor anna",
 		Example: "  harborline doctor\n  harborline doctor --url c0:7400,c1:7400,c2:7400 --region eu --token TOKEN",
 		Args:    cobra.NoArgs,

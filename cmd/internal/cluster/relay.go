@@ -95,7 +95,7 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 	if !cmd.Flags().Changed("reserve") {
 		r.Reserve = relay.DefaultReserve(r.Capacity)
 	}
-	if r.Features |= feature.Calm; r.Squeezed != 0 {
+	if r.Features |= feature.Default | feature.Calm | feature.Legs; r.Squeezed != 0 {
 		r.Features |= feature.Ceilings | feature.SoundMark
 	}
 	r.Budget.Bits, f.Undeclared = f.mbps*1e6, !cmd.Flags().Changed("capacity")
