@@ -83,8 +83,13 @@ func (c *Call) Publish(name string, o TrackOptions) (*Track, error) {
 	return &Track{info, track}, nil
 }
 
-// MaySend reports whether the token allows a track of that name.
-func (c *Call) MaySend(track string) bool { return c.claims.Profile.Sends.Allow(track) }
+// MaySend reports whether the token allows a track of that name. One with [Call.NoPicture] allows only sounds.
+func (c *Call) MaySend(track string) bool {
+	return c.claims.Profile.Sends.Allow(track) && (track != Camera || !c.NoPicture())
+}
+
+// NoPicture reports whether the token is for an extra place, whose party may send sound and no picture.
+func (c *Call) NoPicture() bool { return c.claims.Profile.NoPicture }
 
 // Want asks a party for one of its tracks, or to stop sending it. At first only its [Camera] and [Microphone] are sent.
 // A want holds until that party leaves, even if the track is closed and published again.

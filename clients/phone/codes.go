@@ -36,6 +36,7 @@ const (
 	CodeFileCancelled
 	CodeFilePartyLeft
 	CodeFileCorrupt
+	CodeOlderParty
 )
 
 var errArgument = errors.New("bad argument")
@@ -49,6 +50,7 @@ var causes = [...]error{
 	CodeForbiddenTrack: harborline.ErrForbiddenTrack, CodeFileTooLarge: harborline.ErrFileTooLarge, CodeTooManyFiles: harborline.ErrTooManyFiles,
 	CodeNoOffer: harborline.ErrNoOffer, CodeFileRefused: harborline.ErrFileRefused, CodeFileNotTaken: harborline.ErrFileNotTaken,
 	CodeFileCancelled: harborline.ErrFileCancelled, CodeFilePartyLeft: harborline.ErrFilePartyLeft, CodeFileCorrupt: harborline.ErrFileCorrupt,
+	CodeOlderParty: harborline.ErrOlderParty,
 }
 
 // CodeOf says which of the SDK's errors an exception is.

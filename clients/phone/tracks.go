@@ -25,6 +25,9 @@ func (c *Call) Publish(name, content string, priority int32) (*Track, error) {
 // MaySend reports whether the token allows a track of that name.
 func (c *Call) MaySend(track string) bool { return c.call.MaySend(track) }
 
+// NoPicture reports whether the token is for an extra place, whose party may send sound and no picture.
+func (c *Call) NoPicture() bool { return c.call.NoPicture() }
+
 // Want asks a party for one of its tracks, or to stop sending it. Unless kbps is 0, a picture need be no better.
 func (c *Call) Want(party, track string, on bool, kbps int32) error {
 	return c.call.Want(party, track, harborline.Want{On: on, Kbps: int(kbps)})

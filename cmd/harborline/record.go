@@ -29,7 +29,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "record --out FILE.mkv [TOKEN]",
 		Short: "Join a call, and write every party's pictures and sounds to a file",
-		Long: "Record takes one of a call's four places, with a token that tells the others so. It stops when everybody has left, at Ctrl-C, and when its party is removed or the call is ended.\n" +
+		Long: "Record joins a call with a token that tells the others so. If that was made with --no-picture too, it leaves the four main places free. It stops when everybody has left, at Ctrl-C, and when its party is removed or the call is ended.\n" +
 			"Unless all their tokens have the same \"since\", it goes on in FILE.2.mkv and so on when people come or go, and in the end exits with 3.\n" +
 			"The token may be in HARBORLINE_TOKEN instead, and an end-to-end secret in HARBORLINE_SECRET.",
 		Example: "  harborline record --out c1.mkv $(harborline token --recorder c1 recorder)\n  harborline mix c1.mkv c1.mp4",

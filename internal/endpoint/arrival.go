@@ -26,7 +26,7 @@ func (e *Endpoint) arrive(now time.Duration, p *peers.Peer) {
 		}))
 	}
 	p.Arrived, p.Lost, p.ToldAt = true, false, 0
-	e.events(now, event.Peer{Party: p.Party, Name: p.Profile.Name, Role: p.Profile.Role, Recorder: p.Profile.Recorder})
+	e.events(now, event.Peer{Party: p.Party, Name: p.Profile.Name, Role: p.Profile.Role, Recorder: p.Profile.Recorder, NoPicture: p.Profile.NoPicture})
 	e.showChanges(now, p, event.State{}, body.Tracks{})
 }
 
@@ -48,7 +48,7 @@ func (e *Endpoint) depart(now time.Duration, p *peers.Peer) {
 		p.AwaitsKeys = true
 	}
 	p.Receiver.ResetWants(now)
-	p.Restrict(now, p.Profile.Sends)
+	p.Restrict(now)
 	e.endFiles(now, p)
 	e.tellUndelivered(now, p.Party, p.Mail)
 	if p.Doubt.Told && !e.ending.hungUp { // or the call has ended in that trouble

@@ -23,7 +23,7 @@ func (d *device) listed() (names []string) {
 		if names = slices.DeleteFunc(names, func(name string) bool { return name == e.Party }); !e.Left {
 			names = append(names, e.Party)
 		}
-		if len(names) > 3 {
+		if extra := slices.ContainsFunc(d.w.devices, (*device).extra); len(names) > 7 || len(names) > 3 && !extra {
 			d.w.t.Errorf("%s had %v listed", d.label, names)
 		}
 	}
@@ -44,12 +44,14 @@ func (w *world) loseHerPlace(d *device) {
 	d.off = false
 }
 
-// Each way is something that happens to b. It returns the stay that then has b's name, if any.
-var waysOfAStay = map[string]struct {
+// A wayOfAStay is something that happens to b. It returns the stay that then has b's name, if any.
+type wayOfAStay struct {
 	happen func(w *world, b *device) *device
 	// departs says that the others see b leave.
 	departs bool
-}{
+}
+
+var waysOfAStay = map[string]wayOfAStay{
 	"hanging up": {func(w *world, b *device) *device { b.Hangup(w.now()); return nil }, true},
 	"a lost goodbye": {func(w *world, b *device) *device {
 		b.mute = true
@@ -76,70 +78,105 @@ var waysOfAStay = map[string]struct {
 	}, false},
 	"a lost place":     {func(w *world, b *device) *device { w.loseHerPlace(b); return b }, true},
 	"a removal":        {func(w *world, b *device) *device { w.remove("b"); return nil }, true},
+	"a killed relay":   {func(w *world, b *device) *device { w.dead = relayAddr; return b }, false},
 	"an expired token": {func(w *world, b *device) *device { w.run(b.who.Expires - w.now()); return b }, false},
+}
+
+// A cast is whether b has an extra place, and who else has each kind. With b, the places of its kind are full.
+type cast struct {
+	extra        bool
+	main, others []string
+}
+
+var casts = map[string]cast{
+	"among four":            {false, []string{"a", "c", "d"}, nil},
+	"beside an extra place": {false, []string{"a", "c", "d"}, fourExtra[:1]},
+	"in an extra place":     {true, []string{"a", "c"}, fourExtra[1:]},
 }
 
 func TestEveryFeatureFollowsEveryWayThatAStayBeginsPausesOrEnds(t *testing.T) {
 	for name, way := range waysOfAStay {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, 1)
-			in := w.gather("a", "c", "d")
-			a, c := &writer{device: in[0]}, in[1]
-			onC := event.Mark{Party: "c", Frame: 5}
-			a.point(onC)
-
-			w.tokenLife = time.Minute
-			b := w.gather("b")[0] // which joins late
-			b.wantMark(onC)
-			onB := event.Mark{Party: "b", Frame: 7}
-			c.point(onB)
-			a.Want(w.now(), "b", event.CameraName, endpoint.Want{})
-			files := []*transfer{a.sendFile(b, 3_000_000), b.sendFile(a.device, 3_000_000)}
-			w.run(500 * time.Millisecond)
-			a.wantMark(onB)
-			for range 10 {
-				a.write(4000)
-			}
-
-			back := way.happen(w, b)
-			w.run(25 * time.Second)
-			pictures := 0
-			a.read = func(f frame.Played) {
-				if f.From == "b" && f.Kind == event.Video {
-					pictures++
+		for among, cast := range casts {
+			t.Run(name+" "+among, func(t *testing.T) {
+				if t.Parallel(); cast.others != nil {
+					need.Time(t)
 				}
-			}
-			w.run(time.Second)
+				followAStay(t, way, cast)
+			})
+		}
+	}
+}
 
-			if has := slices.Contains(a.listed(), "b"); has != (back != nil) {
-				t.Errorf("a lists %v", a.listed())
-			}
-			if left := slices.Contains(eventsOf[event.Peer](a.device), event.Peer{Party: "b", Left: true}); left != way.departs {
-				t.Errorf("a was told %v", eventsOf[event.Peer](a.device))
-			}
-			if afresh := way.departs && back != nil; (pictures > 0) != afresh {
-				t.Errorf("%d pictures came of a camera that was not wanted before", pictures)
-			}
-			if got := len(eventsOf[event.Message](b)); got+a.undelivered("b") < a.sent || max(got, a.undelivered("b")) > a.sent {
-				t.Errorf("of %d messages, %d arrived and %d were undelivered", a.sent, got, a.undelivered("b"))
-			}
-			ends, want := []bulk.Outcome{files[0].out.Outcome, files[1].in.Outcome}, bulk.Done
-			if !b.off {
-				ends = append(ends, files[0].in.Outcome, files[1].out.Outcome)
-			}
-			if way.departs {
-				want, onB = bulk.Left, event.Mark{}
-			}
-			if slices.ContainsFunc(ends, func(o bulk.Outcome) bool { return o != want }) {
-				t.Errorf("the files ended as %q, want %q", ends, want)
-			}
-			a.wantMark(onB)
-			a.Hangup(w.now())
-			if w.run(4 * time.Second); !a.Done() {
-				t.Error("the hang-up still waits")
-			}
-		})
+func followAStay(t *testing.T, way wayOfAStay, cast cast) {
+	w := newWorld(t, 1)
+	if cast.others != nil {
+		w.upgrade()
+	}
+	w.standby = w.newRelay("b", spareAddr)
+	w.run(time.Second)
+	in := w.gather(cast.main...)
+	in = append(in, w.gatherExtra(cast.others...)...)
+	a, c := &writer{device: in[0]}, in[1]
+	onC := event.Mark{Party: "c", Frame: 5}
+	a.point(onC)
+
+	w.tokenLife, w.noPicture = time.Minute, cast.extra
+	b := w.gather("b")[0] // which joins late
+	b.wantMark(onC)
+	onB, pointer := event.Mark{Party: "b", Frame: 7}, c
+	if cast.extra { // it has no picture, and so points at another's
+		onB.Party, pointer = "c", b
+	}
+	pointer.point(onB)
+	a.Want(w.now(), "b", event.CameraName, endpoint.Want{})
+	files := []*transfer{a.sendFile(b, 3_000_000), b.sendFile(a.device, 3_000_000)}
+	w.run(500 * time.Millisecond)
+	a.wantMark(onB)
+	for range 10 {
+		a.write(4000)
+	}
+
+	back := way.happen(w, b)
+	w.run(25 * time.Second)
+	pictures := 0
+	a.read = func(f frame.Played) {
+		if f.From == "b" && f.Kind == event.Video {
+			pictures++
+		}
+	}
+	w.run(time.Second)
+
+	if has := slices.Contains(a.listed(), "b"); has != (back != nil) {
+		t.Errorf("a lists %v", a.listed())
+	}
+	if left := slices.Contains(eventsOf[event.Peer](a.device), event.Peer{Party: "b", Left: true}); left != way.departs {
+		t.Errorf("a was told %v", eventsOf[event.Peer](a.device))
+	}
+	if afresh := way.departs && back != nil && !cast.extra; (pictures > 0) != afresh {
+		t.Errorf("%d pictures came of a camera that was not wanted before", pictures)
+	}
+	if got := len(eventsOf[event.Message](b)); got+a.undelivered("b") < a.sent || max(got, a.undelivered("b")) > a.sent {
+		t.Errorf("of %d messages, %d arrived and %d were undelivered", a.sent, got, a.undelivered("b"))
+	}
+	ends, want := []bulk.Outcome{files[0].out.Outcome, files[1].in.Outcome}, bulk.Done
+	if !b.off {
+		ends = append(ends, files[0].in.Outcome, files[1].out.Outcome)
+	}
+	if way.departs {
+		want, onB = bulk.Left, event.Mark{}
+	}
+	if slices.ContainsFunc(ends, func(o bulk.Outcome) bool { return o != want }) {
+		t.Errorf("the files ended as %q, want %q", ends, want)
+	}
+	if !cast.extra || !way.departs { // a mark goes with its sender, with no event
+		a.wantMark(onB)
+	}
+	if w.talk(w.Now()-time.Second, in...); back != nil {
+		w.talk(w.Now()-time.Second, append(in, back)...)
+	}
+	a.Hangup(w.now())
+	if w.run(4 * time.Second); !a.Done() {
+		t.Error("the hang-up still waits")
 	}
 }
 

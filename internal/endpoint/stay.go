@@ -9,13 +9,14 @@ import (
 
 // Why a party is not in its call. Err returns one of these.
 const (
-	ErrFull      = meet.Full
-	ErrInUse     = meet.InUse
-	ErrReplaced  = meet.Replaced
-	ErrRemoved   = meet.Removed
-	ErrCallEnded = meet.CallEnded
-	ErrExpired   = meet.Expired
-	ErrOutdated  = meet.TooOld
+	ErrFull       = meet.Full
+	ErrInUse      = meet.InUse
+	ErrReplaced   = meet.Replaced
+	ErrRemoved    = meet.Removed
+	ErrCallEnded  = meet.CallEnded
+	ErrExpired    = meet.Expired
+	ErrOutdated   = meet.TooOld
+	ErrOlderParty = meet.OlderParty
 )
 
 // An Attendee is a stay that is in the call, with all that it may be sending.

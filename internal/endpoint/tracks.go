@@ -35,7 +35,7 @@ func (e *Endpoint) Publish(now time.Duration, t event.Track, priority share.Prio
 		return nil, err
 	case e.c.ReceiveOnly:
 		return nil, ErrReceiveOnly
-	case !e.c.MaySend.Allow(t.Name):
+	case !e.c.MaySend.Allow(t.Name), e.c.NoPicture && id.Kind() == event.Video:
 		return nil, fmt.Errorf("%w: %q", ErrForbiddenTrack, t.Name)
 	case priority < share.Low || priority > share.High:
 		return nil, fmt.Errorf("priority %d: want %d to %d", priority, share.Low, share.High)

@@ -49,7 +49,7 @@ func (e *Endpoint) trackOf(party, track string) (_ *peers.Peer, _ event.Stream, 
 	for _, p := range slices.Concat(e.members.Slots[:], e.members.Former) {
 		if p.InCall() && p.Party == party {
 			id, found := p.Receiver.Tracks().Find(track)
-			return p, id, found && p.Profile.Sends.Allow(track)
+			return p, id, found && p.MaySend(id.Kind(), track)
 		}
 	}
 	return nil, 0, false
@@ -79,7 +79,7 @@ func (e *Endpoint) takeWants(r *peers.Run, b []byte) {
 func (e *Endpoint) takeSources(now time.Duration, p *peers.Peer, r *peers.Run, b []byte) {
 	s, err := body.ParseSources(b)
 	was := *p.Receiver.Tracks()
-	forbidden := func(t body.Track) bool { return t.Name != "" && !p.Profile.Sends.Allow(t.Name) }
+	forbidden := func(t body.Track) bool { return t.Name != "" && !p.MaySend(t.Content.Kind(), t.Name) }
 	if err != nil || !s.Tracks.Follows(&was) || slices.ContainsFunc(s.Tracks[:], forbidden) {
 		e.drops["bad tracks"]++
 		return

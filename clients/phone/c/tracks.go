@@ -38,6 +38,11 @@ func hl_ask_for_track_key(h C.hl_call, from, track *C.const_char) C.hl_code {
 	return do(h, func(c *phone.Call) { c.AskForTrackKey(C.GoString(from), C.GoString(track)) }, unsafe.Pointer(from), unsafe.Pointer(track))
 }
 
+//export hl_no_picture
+func hl_no_picture(h C.hl_call, none *C.bool) C.hl_code {
+	return do(h, func(c *phone.Call) { *none = C.bool(c.NoPicture()) }, unsafe.Pointer(none))
+}
+
 //export hl_may_send
 func hl_may_send(h C.hl_call, track *C.const_char, may *C.bool) C.hl_code {
 	return do(h, func(c *phone.Call) { *may = C.bool(c.MaySend(C.GoString(track))) }, unsafe.Pointer(track), unsafe.Pointer(may))

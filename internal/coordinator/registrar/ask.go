@@ -89,10 +89,13 @@ func (c *call) dismiss(a *asker) {
 
 // settled reports whether the roster has all that an asker wants, or never will.
 func (d *Registrar) settled(a *asker) bool {
-	if end, _ := d.roster.Ended(a.who.Call, a.stay); end.Final || d.Removed(a.who) != "" {
+	if end, _ := d.roster.Ended(a.who.Call, a.stay); end.Final || d.Removed(a.who) != "" || misfits(a.who, a.hello) {
 		return true
 	}
 	m := d.roster.Call(a.who.Call).Member(a.stay)
+	if m != nil && !m.KnowsExtra && knowsExtra(a.hello) && d.roster.TakesExtra(a.who.Call) {
+		return false
+	}
 	return !a.hello.Left && m != nil && (a.shown == nil || a.shown.Version <= m.Version)
 }
 
@@ -112,6 +115,7 @@ func (d *Registrar) propose(now time.Duration, a *asker) []roster.Entry {
 		return []roster.Entry{{Leave: l}}
 	}
 	j := &roster.Join{Call: who.Call, Badge: who.certificate(h), Number: h.Stay, Prefer: h.Prefer, Shown: a.shown, Replaces: time.Duration(h.Replaces)}
+	j.NoPicture, j.KnowsExtra = who.Profile.NoPicture, knowsExtra(h)
 	if j.Offer = a.shown == nil; j.Offer && d.Defers(now, who, h) != nil {
 		return nil
 	} else if a.shown != nil {
@@ -131,7 +135,7 @@ func (d *Registrar) propose(now time.Duration, a *asker) []roster.Entry {
 
 // Defers returns why a new stay cannot be given a place yet even with a majority, if it cannot.
 func (d *Registrar) Defers(now time.Duration, who Caller, h meet.Hello) error {
-	return cmp.Or(d.roster.Defers(who.certificate(h), false), d.Counting(now))
+	return cmp.Or(d.roster.Defers(who.certificate(h), false), d.Counting(now), d.defersExtra(now, who))
 }
 
 // answer wakes the askers of a call whose entries have been applied.
@@ -165,7 +169,13 @@ func (d *Registrar) refusal(c *call, who Caller, h meet.Hello) meet.Refusal {
 		if shown := claimed(d.config.Secret, who, h); shown != nil && c.slots[shown.Slot] != nil && c.slots[shown.Slot].Stay() != who.stay(h) {
 			return meet.Replaced // it only lingers, and its slot is in use
 		}
+	case misfits(who, h):
+		return meet.TooOld
 	case !end.Final:
+	case end.Why == roster.Outdated:
+		return meet.TooOld
+	case end.Why == roster.OlderParty:
+		return meet.OlderParty
 	case end.Why == roster.Full:
 		return meet.Full
 	case end.Why == roster.InUse && h.Place == nil:

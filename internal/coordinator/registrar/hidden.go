@@ -59,7 +59,7 @@ func (d *Registrar) relist(now time.Duration, c *call, by *member, h meet.Hello)
 			d.notify(now, call, uint32(now/time.Second), notesFor)
 			continue
 		}
-		j := &roster.Join{Call: call, Badge: z.Badge, Number: z.Number, Shown: &z.Place, Returns: z.Returns + 1}
+		j := &roster.Join{Call: call, Badge: z.Badge, Number: z.Number, Shown: &z.Place, Returns: z.Returns + 1, KnowsExtra: z.KnowsExtra}
 		j.Returns = d.roster.NextReturns(j)
 		joins = append(joins, roster.Entry{Join: j})
 	}

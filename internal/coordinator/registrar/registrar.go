@@ -342,7 +342,7 @@ func (d *Registrar) Welcome(now time.Duration, who Caller, h meet.Hello) meet.We
 	} else if m.left == 0 && d.renewalDue(now, who, h) {
 		w.Renewal = d.renew(now, who, h, m.Place)
 	}
-	w.Notes, w.Relays = c.notesFor(now, m), d.Outlook(now, c.region()).ShortList(w.Seat)
+	w.Notes, w.Relays = c.notesFor(now, m), d.outlookOf(now, c).ShortList(w.Seat)
 	w.Partial = w.Partial || !slices.ContainsFunc(w.Relays, func(e table.Entry) bool { return e.Health > 0 })
 	if len(d.roster.Removals(who.Call))+len(w.Revoked) == 0 { // greetings need no proofs yet
 		for i := range w.Notes {

@@ -23,7 +23,7 @@ type End struct {
 }
 
 // reasons are numbered by their order here, which snapshots hold.
-var reasons = []Reason{HungUp, Filed, Replaced, Timeout, Removed, CallEnded, Revoked, InUse, Full}
+var reasons = []Reason{HungUp, Filed, Replaced, Timeout, Removed, CallEnded, Revoked, InUse, Full, OlderParty, Outdated}
 
 // ended has the newest generation first. Only that one changes. An End is returns(27 bits) final(1) reason(4).
 type ended []map[uint64]uint32

@@ -3,6 +3,7 @@ package roster
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -26,6 +27,8 @@ type Entry struct {
 	// TokenLife is that of a token which was turned away for its age, in seconds.
 	TokenLife int64  `json:"token_life,omitempty"`
 	Sweep     *Sweep `json:"sweep,omitempty"`
+	// Release is as in a Sweep, and comes as soon as every coordinator has extra places.
+	Release int `json:"release,omitempty"`
 	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
 	Heard map[string]uint8 `json:"heard,omitempty"`
 	// Taken has, by call, the numbers of some stays that have shown their places.
@@ -47,6 +50,9 @@ type Join struct {
 	Number uint64           `json:"number"`
 	// Prefer is where the search for a slot begins.
 	Prefer wire.Slot `json:"prefer,omitempty"`
+	// NoPicture asks for an extra place. KnowsExtra is as in a Member.
+	NoPicture  bool `json:"no_picture,omitempty"`
+	KnowsExtra bool `json:"knows_extra,omitempty"`
 	// Returns is what the place will have. A Join that comes late has too few, and so revives nobody.
 	Returns int `json:"returns,omitempty"`
 	// Shown is the place that the party has, if any.
@@ -105,19 +111,22 @@ type Sweep struct {
 	Forget int64 `json:"forget,omitempty"`
 }
 
-// entryFormat begins each record. Raise it for any that an earlier release would apply differently.
-const entryFormat = 1
+// A format begins each record. One that an earlier release would apply differently has a higher one.
+const plainFormat, extraFormat = 1, 2
 
 // Encode returns some entries as one record of the log, which is committed whole or not at all.
 func Encode(entries ...Entry) []byte {
 	text, _ := json.Marshal(entries)
-	return append([]byte{entryFormat}, text...)
+	if slices.ContainsFunc(entries, Entry.needsExtra) {
+		return append([]byte{extraFormat}, text...)
+	}
+	return append([]byte{plainFormat}, text...)
 }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (entries []Entry, err error) {
-	if len(b) == 0 || b[0] != entryFormat {
-		return nil, fmt.Errorf("the roster has an entry that is not of format %d: upgrade this coordinator", entryFormat)
+	if len(b) == 0 || b[0] != plainFormat && b[0] != extraFormat {
+		return nil, fmt.Errorf("the roster has an entry that is not of format %d or %d: upgrade this coordinator", plainFormat, extraFormat)
 	}
 	err = json.Unmarshal(b[1:], &entries)
 	return entries, err

@@ -20,8 +20,11 @@ func (s *State) join(j *Join) {
 		s.resume(j, c)
 		return
 	}
-	late := ended && j.Returns <= end.Returns
-	if late || c.Member(j.Stay()) != nil || s.Defers(j.Badge, j.Shown != nil) != nil {
+	if m := c.Member(j.Stay()); m != nil {
+		s.learn(j, m)
+		return
+	}
+	if late := ended && j.Returns <= end.Returns; late || s.Defers(j.Badge, j.Shown != nil) != nil {
 		return
 	}
 	if j.Idle && c.Empty() {
@@ -43,6 +46,7 @@ func (s *State) join(j *Join) {
 			claim = Unclaimed
 		}
 		s.vacate(j.Call, &c, own, End{Why: Replaced, Final: true}, claim)
+		s.put(j.Call, c) // its new token may be for a kind of place that is not free
 	}
 	slot, free := c.slotFor(j)
 	if !free {
@@ -56,16 +60,16 @@ func (s *State) join(j *Join) {
 	s.seat(j, c, Place{slot, c.next(s.date), c.Visit, j.Returns}, false)
 }
 
-// slotFor returns the slot that the stay or its name last had, or else the one that has been vacant for longest.
+// slotFor returns the slot that the stay or its name last had, or else the one of its kind that has been vacant for longest.
 func (c Call) slotFor(j *Join) (slot wire.Slot, free bool) {
-	if c.Named(j.Badge.Party) != nil {
+	if excluders, _ := c.excluders(j); c.Named(j.Badge.Party) != nil || excluders != nil {
 		return 0, false
 	} else if j.Shown != nil && !c.Slots[j.Shown.Slot].Present() {
 		return j.Shown.Slot, true
 	}
 	var oldest time.Duration
 	for i := range wire.Slot(wire.MainPlaces) {
-		at := (j.Prefer + i) % wire.MainPlaces
+		at := j.firstSlot() + (j.Prefer+i)%wire.MainPlaces
 		var since time.Duration
 		switch m := c.Slots[at]; {
 		case m.Present():
@@ -114,6 +118,7 @@ func (c *Call) next(date time.Duration) time.Duration {
 
 func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
 	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version), History: s.Founded}
+	m.KnowsExtra = p.Slot.Extra() || j.KnowsExtra && s.TakesExtra(j.Call)
 	c.Slots[p.Slot], c.Heard[p.Slot], c.Offered[p.Slot] = m, uint32(s.Sweeps), j.Offer
 	s.put(j.Call, c)
 	s.noteNumber(j.Call, m)
@@ -162,7 +167,7 @@ func (s *State) leave(l *Leave) {
 		if lost := l.Lost; lost != nil && (!ended || was.Returns < lost.Returns) {
 			s.tell(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why, Unsure: true})
 		}
-	case m == nil, l.Why == InUse, l.Why == Full: // a refusal is too late for one that has got in
+	case m == nil, l.Why.refusal(): // a refusal is too late for one that has got in
 	case end.Final || l.Version == m.Version:
 		s.vacate(l.Call, &c, m, end, l.Claim)
 		s.put(l.Call, c)

@@ -26,6 +26,8 @@ const (
 	staleAfter = 2 * time.Second
 	// mostAskers wait for one call.
 	mostAskers = 8
+	// excludeAfter lets the members answer a roll, and the log learn from that which of them know of extra places.
+	excludeAfter = 3 * RollTime
 	// decideAgain is how long a verdict has to be applied, before the facts are looked at afresh.
 	decideAgain = time.Second
 )
@@ -74,8 +76,8 @@ type Judge struct {
 	lives    map[lifeKey]*life
 	rolls    map[string][]*asker
 	// suspects are the calls that are yet to have a roll called for a party that may have crashed.
-	suspects             []string
-	looked, swept, keyed time.Duration
+	suspects                       []string
+	looked, swept, keyed, released time.Duration
 }
 
 // NewJudge is for a leader that has applied every earlier entry.
@@ -212,6 +214,9 @@ func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 		j.swept = now
 		verdicts = append(verdicts, Entry{Sweep: j.sweep(earliest)})
 	}
+	if oldest := slices.Min(j.releases); oldest >= extraRelease && j.state.oldest < extraRelease && now >= j.released+decideAgain {
+		j.released, verdicts = now, append(verdicts, Entry{Release: oldest})
+	}
 	if len(j.heard)+len(j.taken) > 0 {
 		verdicts = append(verdicts, Entry{Heard: j.heard, Taken: j.taken})
 		j.heard, j.taken = map[string]uint8{}, map[string][]uint64{}
@@ -331,9 +336,15 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 	if _, free := c.slotFor(a.Join); free {
 		return []Entry{admit}
 	}
-	rivals, lost, refusal := slices.Collect(c.Members()), Timeout, Full
+	rivals, lost, refusal := c.rivals(a.Join), Timeout, Full
+	enough := len(rivals) // of them who are present, to turn it down
 	if namesake := c.Named(a.Badge.Party); namesake != nil {
-		rivals, lost, refusal = []*Member{namesake}, Replaced, InUse
+		rivals, lost, refusal, enough = []*Member{namesake}, Replaced, InUse, 1
+	} else if excluders, why := c.excluders(a.Join); excluders != nil {
+		if now < a.since+excludeAfter {
+			return nil
+		}
+		rivals, refusal, enough = excluders, why, 1
 	}
 	present := 0
 	for _, m := range rivals {
@@ -343,7 +354,7 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 			return []Entry{j.timeOut(call, m, lost), admit}
 		}
 	}
-	if present < len(rivals) {
+	if present < enough {
 		return nil
 	}
 	return []Entry{{Leave: &Leave{Call: call, Stay: a.Stay(), Why: refusal}}}

@@ -54,6 +54,8 @@ type Member struct {
 	Badge
 	Number uint64
 	Place
+	// KnowsExtra says that it can be told of a party in an extra place.
+	KnowsExtra bool `json:",omitempty"`
 	// Joined is the date of the grant.
 	Joined time.Duration
 	// History names the one that gave it its place, or was shown that. Registrars do not pass it on.
@@ -90,10 +92,16 @@ const (
 	Revoked   Reason = "revoked"
 	// Unknown is for a stay whose place the roster has lost.
 	Unknown Reason = "unknown"
-	// These two are for a stay that asked for a place in vain.
-	InUse Reason = "in_use"
-	Full  Reason = "full"
+	// The rest are for a stay that asked for a place in vain. An OlderParty keeps out one for an extra place, and that an Outdated one.
+	InUse      Reason = "in_use"
+	Full       Reason = "full"
+	OlderParty Reason = "older_party"
+	Outdated   Reason = "outdated"
 )
+
+func (r Reason) refusal() bool {
+	return slices.Contains([]Reason{InUse, Full, OlderParty, Outdated}, r)
+}
 
 // A Call is one call's roster. Its zero value is that of a call which nobody has joined.
 type Call struct {
@@ -227,6 +235,8 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 		s.Unseeded = s.Unseeded && e.Seeded != s.Founded
 	case e.Sweep != nil:
 		s.sweep(*e.Sweep)
+	case e.Release != 0:
+		s.oldest = e.Release
 	case e.Handed != nil:
 		s.hand(*e.Handed)
 	case e.Settled != nil:

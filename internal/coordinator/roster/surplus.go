@@ -18,8 +18,8 @@ const (
 	leastLife, lifeStep = time.Hour, 10 * time.Minute
 )
 
-// ThisRelease numbers what a coordinator can apply. d32179ec is 0, and 1 has Sweep.Forget and keeps Revoked stays as Absent.
-const ThisRelease = 1
+// ThisRelease numbers what a coordinator can apply. d32179ec is 0. 1 has Sweep.Forget, and keeps Revoked stays as Absent. 2 has extra places.
+const ThisRelease = 2
 
 // tokenLives has the longest life of each step that has lately been seen.
 type tokenLives map[int64]tokenLife

@@ -91,7 +91,7 @@ func (m *Members) accept(now time.Duration, p *Peer, r *Run, certificate meet.Ce
 		p.Receiver.SetSources(now, *r.Sources)
 	}
 	p.Certificate = certificate
-	p.Restrict(now, certificate.Profile.Sends)
+	p.Restrict(now)
 	p.Slot, p.Run, p.claimants, p.used, p.Unseated, p.AcceptedAt = slot, r, claimants, true, false, now
 	m.hearFrom(now, p)
 	m.forgetOffers(now, p)

@@ -47,7 +47,7 @@ func (m *Members) Attendance(now time.Duration) (all []Attendee) {
 		}
 		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {
 			usual := [...]string{event.Audio: event.MicrophoneName, event.Video: event.CameraName}
-			return p.ReceiveOnly || !p.Profile.Sends.Allow(cmp.Or(s.Track, usual[s.Kind]))
+			return p.ReceiveOnly || !p.MaySend(s.Kind, cmp.Or(s.Track, usual[s.Kind]))
 		})
 		all = append(all, a)
 	}

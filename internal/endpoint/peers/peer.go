@@ -240,12 +240,17 @@ func (m *Members) PeersThat(test func(*Peer) bool) []*Peer {
 // Gone reports that a coordinator has said that the peer has no place, and its silence bears that out. It keeps its slot and keys here, in case it returns.
 func (p *Peer) Gone(now time.Duration) bool { return p.placeless && now-p.HeardAt >= meet.FreeAfter }
 
+// MaySend reports whether the peer's token allows a track.
+func (p *Peer) MaySend(kind event.Kind, track string) bool {
+	return p.Profile.Sends.Allow(track) && (kind == event.Audio || !p.Profile.NoPicture)
+}
+
 // Restrict stops wanting the tracks that a peer's token forbids. Nothing of them is then taken, whatever it sends.
-func (p *Peer) Restrict(now time.Duration, rights meet.Rights) {
+func (p *Peer) Restrict(now time.Duration) {
 	names := p.Receiver.Tracks().Names()
 	names[event.Microphone], names[event.Camera] = event.MicrophoneName, event.CameraName
 	for id, name := range names {
-		if !rights.Allow(name) {
+		if !p.MaySend(event.Stream(id).Kind(), name) {
 			p.Receiver.Want(now, event.Stream(id), false, 0)
 		}
 	}

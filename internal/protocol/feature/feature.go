@@ -43,7 +43,8 @@ const Default Set = 0
 
 // Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
-const Live = Blur
+// So does ExtraPlaces, which a real relay offers too. See journal/extra-places.md.
+const Live = Blur | ExtraPlaces
 
 var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window"}
 

@@ -118,6 +118,6 @@ func ReadCertificate(certificate, signer []byte, w Wearer) (Certificate, error) 
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
 		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
-		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Recorder: parts[4] != "", Name: parts[5]},
+		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Recorder: parts[4] != "", Name: parts[5], NoPicture: w.Slot.Extra()},
 	}, nil
 }

@@ -17,6 +17,8 @@ type Profile struct {
 	Sends      Rights
 	// A Recorder is given no tile, so it may send nothing.
 	Recorder bool
+	// NoPicture is for a party in an extra place. A certificate shows that by its slot.
+	NoPicture bool
 }
 
 const maxDisplayName, maxRole, maxRights = 96, 32, 128
@@ -26,7 +28,7 @@ func NewProfile(name, role string, sends []string, recorder bool) (Profile, erro
 	if recorder && sends == nil {
 		sends = []string{}
 	}
-	p := Profile{name, role, RightsOf(sends), recorder}
+	p := Profile{Name: name, Role: role, Sends: RightsOf(sends), Recorder: recorder}
 	switch {
 	case recorder && len(sends) > 0:
 		return p, errors.New("may_send: a recorder sends no tracks")

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/feature"
 )
 
 const (
@@ -81,6 +83,12 @@ func NewOutlook(entries []Entry, from string, d Distances) *Outlook {
 		o.offers[i] = newOffer(e, Failover, limit)
 	}
 	return o
+}
+
+// Offering returns the outlook with only the relays that have a feature, and whether any does.
+func (o *Outlook) Offering(f feature.Set) (_ *Outlook, some bool) {
+	offers := slices.DeleteFunc(slices.Clone(o.offers), func(o offer) bool { return !o.entry.Features.Has(f) })
+	return &Outlook{offers}, len(offers) > 0
 }
 
 type region struct {
