@@ -18,8 +18,10 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 	one := func(of ...string) string { return of[r.IntN(len(of))] }
 	j := joinOf(one("c", "d", "e"), one("a", "b", "c", "d", "e"), one("phone", "laptop"), r.Uint64N(20))
 	j.Badge.Signer, j.Badge.Issued, j.Returns, j.Idle = one("k", "k", "l"), seconds(epoch)+r.Int64N(1000), r.IntN(3), r.IntN(2) == 0
+	j.KnowsExtra = r.IntN(4) > 0
+	j.NoPicture = j.KnowsExtra && r.IntN(3) == 0
 	stay, version := j.Stay(), time.Duration(0)
-	if m := s.Call(j.Call).Slots[r.IntN(wire.MainPlaces)]; m != nil {
+	if m := s.Call(j.Call).Slots[r.IntN(wire.Places)]; m != nil {
 		stay, version, j.Replaces = m.Stay(), m.Version*time.Duration(r.IntN(2)), m.Version
 	}
 	switch r.IntN(25) {
@@ -48,8 +50,10 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 		return Entry{Handed: &Handed{By: r.IntN(5), History: s.Founded, Held: s.Missing.Earlier}}
 	case 14:
 		return Entry{Settled: &Settled{History: s.Founded, Gaps: s.Gaps(), Lost: &s.Missing.Gap}}
+	case 15:
+		return Entry{Release: ThisRelease}
 	case 9, 10:
-		j.Shown = &Place{wire.Slot(r.IntN(wire.MainPlaces)), epoch + time.Duration(r.IntN(9000))*time.Second, r.Uint32N(2), r.IntN(2)}
+		j.Shown = &Place{wire.Slot(r.IntN(wire.Places)), epoch + time.Duration(r.IntN(9000))*time.Second, r.Uint32N(2), r.IntN(2)}
 	}
 	return Entry{Join: j}
 }
