@@ -44,8 +44,8 @@ func newQuality(add promauto.Factory, prefix string, relays func() []table.Entry
 }
 
 const (
-	// streamsAtOnce is more than a party can receive: three others, each with eight tracks.
-	streamsAtOnce = 32
+	// streamsAtOnce is more than a party can receive: four others with eight tracks each, and three with four.
+	streamsAtOnce = 48
 	// aheadBy allows for a backend's clock.
 	aheadBy = time.Minute
 	// Nobody can check what a party says that it saw. So a token adds only heaviest at once, which is beyond nearly any call, and then what time allows.

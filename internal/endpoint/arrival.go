@@ -26,7 +26,7 @@ func (e *Endpoint) arrive(now time.Duration, p *peers.Peer) {
 		}))
 	}
 	p.Arrived, p.Lost, p.ToldAt = true, false, 0
-	e.events(now, event.Peer{Party: p.Party, Name: p.Profile.Name, Role: p.Profile.Role, Recorder: p.Profile.Recorder, NoPicture: p.Profile.NoPicture})
+	e.events(now, event.Peer{Party: p.Party, Name: p.Profile.Name, Role: p.Profile.Role, Recorder: p.Profile.Recorder, NoPicture: p.Profile.NoPicture, Telephone: p.Profile.Telephone})
 	e.showChanges(now, p, event.State{}, body.Tracks{})
 }
 

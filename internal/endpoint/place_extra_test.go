@@ -194,6 +194,28 @@ func TestAnOlderPartyWithATokenForAnExtraPlaceIsToldToUpgrade(t *testing.T) {
 	w.turnedAway(old, meet.TooOld)
 }
 
+func TestAPartyWithNoPictureTakesNoMainPlaceFromAnOlderCoordinator(t *testing.T) {
+	w := newWorld(t, 1)
+	w.upgrade()
+	a, x := w.gather("a")[0], w.dialExtra("x")
+	x.who.Profile = meet.Profile{} // as that reads its token
+	w.run(5 * time.Second)
+	if w.turnedAway(x, endpoint.ErrOlderParty); w.registrars[0].Roster().Call("c").Named("x") != nil || len(a.listed()) > 0 {
+		t.Errorf("it keeps its place, and a lists %v", a.listed())
+	}
+}
+
+func TestEverybodyIsToldOfATelephone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.upgrade()
+	a, x := w.gather("a")[0], w.dialExtra("x")
+	x.who.Profile.Telephone = true
+	w.run(2 * time.Second)
+	if told := eventsOf[event.Peer](a); !slices.Equal(told, []event.Peer{{Party: "x", NoPicture: true, Telephone: true}}) || !a.Roster()[0].Telephone {
+		t.Errorf("a was told %+v", told)
+	}
+}
+
 func TestPartiesFromBeforeTheCoordinatorsHadExtraPlacesKeepNobodyOut(t *testing.T) {
 	w := newWorld(t, 0)
 	w.upgrade()

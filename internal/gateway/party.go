@@ -45,8 +45,8 @@ type party struct {
 	publisher string
 }
 
-// mostSessions is twice what a client needs in a call of four.
-const mostSessions = 8
+// mostSessions is twice what a client needs in a call of eight.
+const mostSessions = 16
 
 func newParty(call Call) *party {
 	p := &party{call: call, dialled: time.Now(), gone: make(chan struct{}), sessions: map[string]*session{}}

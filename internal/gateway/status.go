@@ -44,6 +44,8 @@ type Peer struct {
 	DelayMs     int    `json:"delay_ms"`
 	Unreachable bool   `json:"unreachable"`
 	Recorder    bool   `json:"recorder,omitempty"`
+	NoPicture   bool   `json:"no_picture,omitempty"`
+	Telephone   bool   `json:"telephone,omitempty"`
 }
 
 // A board holds the latest Status, for readers that must never hold up the call. The zero value is ready.
@@ -108,7 +110,7 @@ func (b *board) note(e harborline.Event) {
 	switch e := e.(type) {
 	case harborline.Peer:
 		b.change(func(s *Status) {
-			if s.Peers[e.Party] = (Peer{Recorder: e.Recorder}); e.Left {
+			if s.Peers[e.Party] = (Peer{Recorder: e.Recorder, NoPicture: e.NoPicture, Telephone: e.Telephone}); e.Left {
 				delete(s.Peers, e.Party)
 			}
 		})

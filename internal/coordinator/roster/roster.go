@@ -54,8 +54,8 @@ type Member struct {
 	Badge
 	Number uint64
 	Place
-	// KnowsExtra says that it can be told of a party in an extra place.
-	KnowsExtra bool `json:",omitempty"`
+	// KnowsExtra says that it can be told of a party in an extra place. Registrars do not pass it on.
+	KnowsExtra bool `json:"-"`
 	// Joined is the date of the grant.
 	Joined time.Duration
 	// History names the one that gave it its place, or was shown that. Registrars do not pass it on.

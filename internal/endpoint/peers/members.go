@@ -34,6 +34,7 @@ type Config struct {
 	Stay                uint64
 	Device, Secret      []byte
 	ReceiveOnly, Leaps  bool
+	NoPicture           bool
 	Rand                *rand.Rand
 	Features            feature.Set
 	// Events takes times that count from dialling.

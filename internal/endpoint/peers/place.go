@@ -116,6 +116,8 @@ func (m *Members) Welcome(now time.Duration, w meet.Welcome) {
 		p.replaces = w.Replaces
 		m.CheckIns.Ask()
 	case w.Version <= p.version:
+	case m.c.NoPicture && !w.Slot.Extra(): // that coordinator has not read the claim, and the others would not be told of it
+		m.refuse(now, meet.OlderParty)
 	case m.Admitted() && w.Slot == p.slot && w.Seat == m.seat: // we had lost it, and have it again
 		m.hold(now, w)
 		w.Renewal = &meet.Renewal{Ticket: w.Ticket, Secret: w.Secret}

@@ -23,8 +23,9 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Certificate is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" recorder "/" name]]
+//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" marks "/" name]]
 //
+// The marks are "r" for a recorder, and "t" for a telephone.
 // A slash in the party is written as a backslash, which no party's name has.
 type Certificate struct {
 	Party  string
@@ -86,11 +87,14 @@ func (b Certificate) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	b.Party = strings.ReplaceAll(b.Party, "/", `\`)
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
 	if p := b.Profile; p != (Profile{}) {
-		recorder := ""
+		marks := ""
 		if p.Recorder {
-			recorder = "r"
+			marks += "r"
 		}
-		names = strings.Join([]string{b.Party, b.Signer, p.Role, string(p.Sends), recorder, p.Name}, "/")
+		if p.Telephone {
+			marks += "t"
+		}
+		names = strings.Join([]string{b.Party, b.Signer, p.Role, string(p.Sends), marks, p.Name}, "/")
 	}
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
@@ -118,6 +122,9 @@ func ReadCertificate(certificate, signer []byte, w Wearer) (Certificate, error) 
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
 		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
-		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Recorder: parts[4] != "", Name: parts[5], NoPicture: w.Slot.Extra()},
+		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{
+			Role: parts[2], Sends: Rights(parts[3]), Name: parts[5], NoPicture: w.Slot.Extra(),
+			Recorder: strings.Contains(parts[4], "r"), Telephone: strings.Contains(parts[4], "t"),
+		},
 	}, nil
 }

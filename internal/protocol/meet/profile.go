@@ -19,6 +19,8 @@ type Profile struct {
 	Recorder bool
 	// NoPicture is for a party in an extra place. A certificate shows that by its slot.
 	NoPicture bool
+	// A Telephone is a gateway, beyond which the call is not sealed end to end.
+	Telephone bool
 }
 
 const maxDisplayName, maxRole, maxRights = 96, 32, 128
