@@ -179,6 +179,7 @@ func (d *Registrar) Hello(now time.Duration, who Caller, h meet.Hello) (a Answer
 	} else if !h.Trial && d.reusesStay(who, h) {
 		return a, ErrStayReused
 	}
+	d.witness.WantsExtra = d.witness.WantsExtra || knowsExtra(h)
 	shown := claimed(d.config.Secret, who, h)
 	d.notifications.answered(now, who.Call, who.stay(h))
 	if !h.Left && now >= who.Expires && d.lapsed(now, who, h, shown) {

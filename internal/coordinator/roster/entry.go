@@ -27,7 +27,7 @@ type Entry struct {
 	// TokenLife is that of a token which was turned away for its age, in seconds.
 	TokenLife int64  `json:"token_life,omitempty"`
 	Sweep     *Sweep `json:"sweep,omitempty"`
-	// Release is as in a Sweep, and comes as soon as every coordinator has extra places.
+	// Release is as in a Sweep, and comes sooner, to open the extra places.
 	Release int `json:"release,omitempty"`
 	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
 	Heard map[string]uint8 `json:"heard,omitempty"`

@@ -3,6 +3,7 @@ package roster
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -20,6 +21,16 @@ var ErrNoExtraYet = errors.New("places for parties with no picture open once eve
 func (s *State) TakesExtra(call string) bool {
 	slots := s.calls[call].Slots
 	return s.oldest >= extraRelease || slices.ContainsFunc(slots[wire.MainPlaces:], func(m *Member) bool { return m != nil })
+}
+
+// judgeRelease opens the extra places, once they are wanted and every coordinator has them.
+func (j *Judge) judgeRelease(now time.Duration) []Entry {
+	oldest := slices.Min(j.releases)
+	if opens := j.state.oldest < extraRelease && oldest >= extraRelease; !opens || !j.wantsExtra || now < j.released+decideAgain {
+		return nil
+	}
+	j.released = now
+	return []Entry{{Release: oldest}}
 }
 
 // firstSlot is that of the kind which a Join is for. A stay keeps to the kind that it first had.

@@ -25,7 +25,7 @@ func TestTheStateIsAnEarlierReleasesUntilEveryCoordinatorHasExtraPlaces(t *testi
 	}
 	j := NewJudge(epoch, ours, 3)
 	for id, release := range []int{ThisRelease, 1, ThisRelease, ThisRelease} {
-		j.Hear(epoch, Testimony{From: []int{0, 1, 2, 1}[id], Release: release})
+		j.Hear(epoch, Testimony{From: []int{0, 1, 2, 1}[id], Release: release, WantsExtra: true})
 		for _, e := range j.Decide(epoch, epoch) {
 			ours.Apply(epoch, e)
 		}

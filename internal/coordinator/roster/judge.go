@@ -65,16 +65,16 @@ type Judge struct {
 	began  time.Duration
 	sweeps uint64
 	// heard and taken are for the next entry.
-	heard    map[string]uint8
-	taken    map[string][]uint64
-	through  []time.Duration
-	files    []*Listed
-	relays   []uint32
-	releases []int
-	census   int
-	complete bool
-	lives    map[lifeKey]*life
-	rolls    map[string][]*asker
+	heard                map[string]uint8
+	taken                map[string][]uint64
+	through              []time.Duration
+	files                []*Listed
+	relays               []uint32
+	releases             []int
+	census               int
+	complete, wantsExtra bool
+	lives                map[lifeKey]*life
+	rolls                map[string][]*asker
 	// suspects are the calls that are yet to have a roll called for a party that may have crashed.
 	suspects                       []string
 	looked, swept, keyed, released time.Duration
@@ -98,7 +98,7 @@ func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
 	if t.From < 0 || t.From >= len(j.through) {
 		return r
 	}
-	j.releases[t.From] = t.Release
+	j.releases[t.From], j.wantsExtra = t.Release, j.wantsExtra || t.WantsExtra
 	if j.files[t.From], j.relays[t.From] = t.Files, t.Relays; t.Epoch != j.began || now-t.Through > staleAfter {
 		return r
 	}
@@ -214,9 +214,7 @@ func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 		j.swept = now
 		verdicts = append(verdicts, Entry{Sweep: j.sweep(earliest)})
 	}
-	if oldest := slices.Min(j.releases); oldest >= extraRelease && j.state.oldest < extraRelease && now >= j.released+decideAgain {
-		j.released, verdicts = now, append(verdicts, Entry{Release: oldest})
-	}
+	verdicts = append(verdicts, j.judgeRelease(now)...)
 	if len(j.heard)+len(j.taken) > 0 {
 		verdicts = append(verdicts, Entry{Heard: j.heard, Taken: j.taken})
 		j.heard, j.taken = map[string]uint8{}, map[string][]uint64{}

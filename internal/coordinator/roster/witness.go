@@ -31,6 +31,8 @@ type Testimony struct {
 	From int `json:"from"`
 	// Release is its ThisRelease.
 	Release int `json:"release,omitempty"`
+	// WantsExtra says that a party has offered it extra places, so that they should not wait for the next Sweep.
+	WantsExtra bool `json:"wants_extra,omitempty"`
 	// Epoch names that clock.
 	Epoch   time.Duration `json:"epoch"`
 	Through time.Duration `json:"through"`
@@ -62,8 +64,9 @@ type Receipt struct {
 
 // A Witness keeps what one coordinator hears until the leader has it.
 type Witness struct {
-	ID    int
-	Files *Listed
+	ID         int
+	Files      *Listed
+	WantsExtra bool
 
 	// words follow the first dropped that it had.
 	words   []heard
@@ -89,7 +92,7 @@ func (w *Witness) Testify(now time.Duration) Testimony {
 		w.drop(len(w.words))
 	}
 	n := min(len(w.words), mostWords)
-	t := Testimony{From: w.ID, Release: ThisRelease, Epoch: w.epoch, Through: now + w.ahead, Files: w.Files, Count: w.dropped + uint64(n)}
+	t := Testimony{From: w.ID, Release: ThisRelease, WantsExtra: w.WantsExtra, Epoch: w.epoch, Through: now + w.ahead, Files: w.Files, Count: w.dropped + uint64(n)}
 	if n < len(w.words) {
 		t.Through = w.words[n].noted + w.ahead
 	}
