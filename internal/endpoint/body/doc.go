@@ -32,7 +32,7 @@
 //
 // A report goes every 25 ms, and up to every 90 on a thin uplink or 180 behind a queue. To a sender with no picture it goes every
 // 150 ms, or 400 if that is muted too, except for 2 s after a loss. It goes even when nothing arrived, and through a relay one
-// packet serves all the senders. "acks" has a bit for each packet before "newest". For each layer it lists the frames that the
+// packet serves all the senders in one kind of place. Slots and lanes count from the first of their kind. "acks" has a bit for each packet before "newest". For each layer it lists the frames that the
 // decoder is sure to get, which become safe references. "now" is the sender's clock as the receiver bounds it, from which the sender
 // knows the deadline as the receiver sees it. A leg is a downlink, or a direct path, that the sender's packets have lately come by:
 // the last of them, its stamp, how long it waited and how long ago it came, and the receiver's model of the leg, a byte for each
@@ -87,6 +87,7 @@
 //
 //	255 have [from bytes]       bytes: records, each after its length
 //	record = 0 (slots(1) key(16))...  |  1 flags(1: muted, camera off, screen) paused(1: sound, picture) since(ms)×2 track...  |  2 message  |  3 count  |  4 missed  |  5 pause(1)  |  6 wants  |  7 decoders(1: H.264, VP8, AV1)  |  8 mark  |  9 heard(1: by slot, for a recorder)  |  10 blurred(second)  |  11 why-paused(1: none, link, relay, device)
+//	         0 0 (slots(1) key(16))...       adds keys that are from or for an extra place
 //	track  = flags(1: paused, closed, content×2, number×2) since(ms) length name
 //	mark   = length party stay(4) track frame (count (x(2) y(2))...)...
 //	wants  = changed(1) kbps×4 limit
