@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/proving/extras"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -17,7 +18,7 @@ import (
 
 func (l *lab) describeParties() error {
 	for _, p := range l.scenario.Parties {
-		token, err := l.keys.JoinToken(p.Call, p.ID, time.Now(), l.scenario.Duration+time.Hour)
+		token, err := l.keys.Sign(backend.Claims{Call: p.Call, NoPicture: p.NoPicture}, p.ID, time.Now(), l.scenario.Duration+time.Hour)
 		if err != nil {
 			return err
 		}

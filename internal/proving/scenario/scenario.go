@@ -64,6 +64,8 @@ type Party struct {
 	Wants   []Want  `yaml:"wants,omitempty,flow"`
 	Limits  Limits  `yaml:"limits,omitempty,flow"`
 	Files   []File  `yaml:"files,omitempty,flow"`
+	// NoPicture is its token's claim.
+	NoPicture bool `yaml:"no_picture,omitempty"`
 	// Join is when the party dials; its frame n is captured n ticks after that.
 	Join time.Duration `yaml:"join,omitempty"`
 	// Leave is when it hangs up, or zero to stay to the end. See Scenario.Stay.

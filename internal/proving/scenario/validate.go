@@ -74,13 +74,17 @@ func (v *validator) windows(at Source, field string, windows Windows) {
 }
 
 func (v *validator) call() {
-	size := map[string]int{}
+	size, extra := map[string]int{}, map[string]int{}
 	for _, p := range v.Parties {
-		size[p.Call]++
+		if size[p.Call]++; p.NoPicture {
+			extra[p.Call]++
+		}
 	}
 	for _, p := range v.Parties {
 		v.name(p.Source, "call", p.Call, map[string]bool{})
-		v.want(p.Source, size[p.Call] >= 2 && size[p.Call] <= 4, "a call has two to four parties, and this one has %d", size[p.Call])
+		v.want(p.Source, size[p.Call] >= 2 && size[p.Call]-extra[p.Call] <= 4, "a call has two to four parties, and this one has %d", size[p.Call]-extra[p.Call])
+		v.want(p.Source, extra[p.Call] <= 4, "a call has at most four more with no_picture, and this one has %d", extra[p.Call])
+		v.want(p.Source, !p.NoPicture || !p.Send || slices.Equal(p.Media.VoiceOnly, Always()), "no_picture needs send: false, or media: {voice_only: always}")
 	}
 	v.want(v.Source, slices.ContainsFunc(v.Parties, func(p Party) bool { return p.Send }), "no party sends")
 	for _, r := range v.Relays {
