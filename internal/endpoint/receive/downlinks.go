@@ -242,13 +242,21 @@ func (d *Downlinks) lately(links []*downlink, from wire.Slot, newest uint32) []*
 	return links[:min(len(links), body.MaxLegs)]
 }
 
+// headroomOf is little for a party in an extra place, which has no picture to grow. See journal/extra-places.md.
+func headroomOf(slot wire.Slot) float64 {
+	if slot.Extra() {
+		return yieldRoom
+	}
+	return headroom
+}
+
 // share is the part of a rate that is one sender's: an equal part, and of what the others leave unused.
 func (k *downlink) share(now forecast.Seconds, of wire.Slot, rate forecast.Rate) float64 {
 	var room [wire.Places]float64
 	claims, unused := room[:0], 1.0
 	for slot := range k.senders {
 		if s := &k.senders[slot]; wire.Slot(slot) != of && s.active(now) {
-			s.claim = min(max(s.claim, headroom*s.useAt(now)/rate), 0.5)
+			s.claim = min(max(s.claim, headroomOf(wire.Slot(slot))*s.useAt(now)/rate), 0.5)
 			claims, unused = append(claims, s.claim), unused-yieldRoom*s.useAt(now)/rate
 		}
 	}
