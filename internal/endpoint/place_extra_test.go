@@ -94,7 +94,11 @@ func TestEightPartiesHearEachOtherSeeTheFourAndSettleEveryLedger(t *testing.T) {
 			d.Hangup(d.now())
 		}
 		reports := w.filed(10*time.Second, all...)
-		for _, r := range reports {
+		for i, r := range reports {
+			filmed := func(l report.Ledger) bool { return l.From == r.Party && l.Kind == "video" && l.Captured > 0 }
+			if slices.ContainsFunc(r.Ledgers, filmed) == all[i].extra() {
+				w.t.Errorf("the ledgers of %s are %+v", r.Party, r.Ledgers)
+			}
 			if err := r.Check(); err != nil {
 				w.t.Errorf("the report of %s: %v", r.Party, err)
 			}

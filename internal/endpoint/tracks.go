@@ -83,7 +83,10 @@ func (t *Track) Closed() bool { return t.closed }
 
 func (t *Track) capturing() bool { return !t.closed && t.e.capturing() }
 
-func (t *Track) takes(kind event.Kind) bool { return t.id.Kind() == kind && t.capturing() }
+// takes counts no tick of a picture that the token rules out, since the ledgers would have each as lost.
+func (t *Track) takes(kind event.Kind) bool {
+	return t.id.Kind() == kind && t.capturing() && (kind == event.Audio || !t.e.c.NoPicture)
+}
 
 // ownCamera reports that it is the camera, and that its pictures come by no network that could be why they are late.
 func (t *Track) ownCamera() bool { return t.id == event.Camera && !t.e.c.Secondhand }
