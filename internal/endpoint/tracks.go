@@ -85,7 +85,8 @@ func (t *Track) capturing() bool { return !t.closed && t.e.capturing() }
 
 // takes counts no tick of a picture that the token rules out, since the ledgers would have each as lost.
 func (t *Track) takes(kind event.Kind) bool {
-	return t.id.Kind() == kind && t.capturing() && (kind == event.Audio || !t.e.c.NoPicture)
+	ruledOut := kind == event.Video && t.e.c.NoPicture
+	return t.id.Kind() == kind && t.capturing() && !ruledOut
 }
 
 // ownCamera reports that it is the camera, and that its pictures come by no network that could be why they are late.

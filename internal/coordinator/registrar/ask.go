@@ -93,7 +93,7 @@ func (d *Registrar) settled(a *asker) bool {
 		return true
 	}
 	m := d.roster.Call(a.who.Call).Member(a.stay)
-	if m != nil && !m.KnowsExtra && knowsExtra(a.hello) && d.roster.TakesExtra(a.who.Call) {
+	if takenForOlder := m != nil && !m.KnowsExtra && knowsExtra(a.hello); takenForOlder && d.roster.TakesExtra(a.who.Call) {
 		return false
 	}
 	return !a.hello.Left && m != nil && (a.shown == nil || a.shown.Version <= m.Version)

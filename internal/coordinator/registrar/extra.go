@@ -17,7 +17,8 @@ func knowsExtra(h meet.Hello) bool { return h.Features.Has(feature.ExtraPlaces) 
 
 // misfits reports that a newcomer's token is for an extra place, which its release cannot take.
 func misfits(who Caller, h meet.Hello) bool {
-	return who.Profile.NoPicture && !knowsExtra(h) && h.Place == nil && !h.Left
+	newcomer := h.Place == nil && !h.Left
+	return newcomer && who.Profile.NoPicture && !knowsExtra(h)
 }
 
 // defersExtra says why a caller cannot yet be given an extra place, if it wants one.

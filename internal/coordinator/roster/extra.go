@@ -52,7 +52,7 @@ func (c Call) rivals(j *Join) []*Member {
 func (c Call) excluders(j *Join) (all []*Member, why Reason) {
 	extra := j.firstSlot().Extra()
 	for m := range c.Members() {
-		if extra && !m.KnowsExtra || !j.KnowsExtra && m.Slot.Extra() {
+		if tooOld, unknown := extra && !m.KnowsExtra, m.Slot.Extra() && !j.KnowsExtra; tooOld || unknown {
 			all = append(all, m)
 		}
 	}
@@ -75,5 +75,8 @@ func (s *State) learn(j *Join, m *Member) {
 
 // needsExtra reports whether an earlier release would apply an entry differently, for want of extra places.
 func (e Entry) needsExtra() bool {
-	return e.Join != nil && e.Join.firstSlot().Extra() || e.Leave != nil && (e.Leave.Why == OlderParty || e.Leave.Why == Outdated)
+	if e.Leave != nil {
+		return e.Leave.Why == OlderParty || e.Leave.Why == Outdated
+	}
+	return e.Join != nil && e.Join.firstSlot().Extra()
 }
