@@ -38,7 +38,7 @@ A party offers its set after its Join, and the relay's Admit has those that both
 | **Cells** | None for parties and relays: any coordinator answers for any call. A Welcome may name the cell's members, and a Notice that a relay is cut off speaks of the call's own cell. | All coordinators are upgraded before a map is added. |
 | **Direct paths** | A claim in the token, and so in the certificate's profile. | A page never goes direct, as before. A native party that cannot obey a ban is refused. |
 
-Ceilings and the mark are in the codecs. Eight places, cells and the claim are only reserved.
+Ceilings and the mark are in the codecs. [Eight places](extra-places.md) are built. Cells and the claim are only reserved.
 
 ## Why the mark is a bit, and not a type
 
@@ -52,13 +52,3 @@ The ceiling was first put only in Admit and Pong. A calm party sends neither Joi
 ## Still to do
 
 A ceiling is kept by the party's one limit on all that it sends, so it also holds down a direct path while the party has a seat. It belongs in the plan, as a property of the paths through that relay.
-
-Eight places cannot be had by raising `wire.MaxParties`, which 65 files use for three things: slots, senders of pictures, and a test's parties. Part those first, while all are still four. Then:
-
-| Where | What stands in the way | Way round |
-|---|---|---|
-| `wire.MostTags` | It sizes every piece of a frame, so seven tags would shrink them in all calls. | Take the room from the receivers that a frame has, as `Narrower` does for a path. |
-| `secure.Keys` | It has a key for each set of receivers: 256, and 63 for each peer to learn. | Make a set's key when it is first used, and send it before its first packet. |
-| `body.Report` | `For` has two bits, and a leg's lane four. | A second tag of Feedback, used only for places over 3. |
-| The roster's snapshot | gob refuses an array of another length. | Keep the first four as they are, and add a field for the rest. |
-| `relay/kernel` | A seat's layout has 16 lanes. | Leave wide packets to the process until the shards replace it. |

@@ -148,6 +148,9 @@ func (s *seat) cast() (c cast) {
 
 func (c cast) with(slot wire.Slot, at Peer, obeys bool) cast {
 	c[slot] = member{true, max(c[slot].way, at.way()), obeys, slot.Extra()}
+	if slot.Extra() { // which no Offload seats
+		c[slot].way = max(c[slot].way, ByProcess)
+	}
 	return c
 }
 

@@ -54,8 +54,8 @@ func TestASeatIsChargedForItsPartiesAndTheirWays(t *testing.T) {
 	}{
 		"pairs":              {2, overUDP, 138, 143},
 		"fours":              {4, overUDP, 30, 33},
-		"fours and an extra": {5, overUDP, 22, 24},
-		"eights":             {8, overUDP, 11, 13},
+		"fours and an extra": {5, overUDP, 11, 13},
+		"eights":             {8, overUDP, 6, 7},
 		"pairs over TLS":     {2, overTLS, 12, 14},
 		"fours over TLS":     {4, overTLS, 3, 3},
 	} {
