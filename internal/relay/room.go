@@ -88,9 +88,9 @@ func (s *standing) lowest(from Peer) (p wire.Priority) {
 	return p
 }
 
-// TakesBrowsers reports whether a party in a browser could open a seat, if only by failing over. It takes no lock.
-func (r *Relay) TakesBrowsers() bool {
-	return r.standing.Load().lowest(Peer{Browser: true}) < wire.NoRoom
+// RefusesBrowser reports whether a party in a browser would get no place in a call's seat, even by failing over. It takes no lock.
+func (r *Relay) RefusesBrowser(seat uint32) bool {
+	return r.seats.find(seat) == nil && r.standing.Load().lowest(Peer{Browser: true}) == wire.NoRoom
 }
 
 // refusesSeat says why a lane cannot open a seat, if it cannot.

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,8 @@ type world struct {
 	*Sessions
 	identity tls.Certificate
 	began    time.Time
+	// suffix ends the names of the browsers that dial.
+	suffix   func(i int) string
 	browsers sync.Map // by address
 }
 
@@ -33,7 +36,7 @@ func newWorld(t *testing.T) *world {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &world{identity: identity, began: time.Now()}
+	w := &world{identity: identity, began: time.Now(), suffix: func(int) string { return "" }}
 	w.Sessions = NewSessions(Config{Identity: identity, Write: func(to netip.AddrPort, datagram []byte) {
 		if b, ok := w.browsers.Load(to); ok && !stun.IsMessage(datagram) {
 			datagram = slices.Clone(datagram)
@@ -69,7 +72,7 @@ type browser struct {
 
 // dial checks every half second until it has shaken hands, and returns when that was, or 0 if it gave up.
 func (w *world) dial(i int) time.Duration {
-	b, check := &browser{packetio.NewBuffer(), w, address(i)}, checkFor(rand.Text())
+	b, check := &browser{packetio.NewBuffer(), w, address(i)}, checkFor(rand.Text()+w.suffix(i))
 	w.browsers.Store(b.addr, b)
 	conn, _ := dtls.ServerWithOptions(b, b.LocalAddr(), dtls.WithCertificates(w.identity), dtls.WithInsecureSkipVerifyHello(true), dtls.WithLoggerFactory(silence),
 		dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM))
@@ -159,4 +162,25 @@ func TestHandshakesSlowToATrickleWhileTheRelayIsPressed(t *testing.T) {
 			t.Errorf("they had shaken hands at %v", times)
 		}
 	})
+}
+
+func TestABusyRelaySpendsNoHandshakeOnThoseThatItWouldRefuse(t *testing.T) {
+	for _, ends := range []string{"the pressure", "the want of room"} {
+		synctest.Test(t, func(t *testing.T) {
+			const seated, older, change = 0, 1, 5 * time.Second
+			w := newWorld(t)
+			var pressed, full atomic.Bool
+			pressed.Store(true)
+			full.Store(true)
+			w.pacer.pressed, w.config.Refuses = pressed.Load, func(seat uint32) bool { return full.Load() && seat != 0xbeef }
+			w.suffix = func(i int) string { return []string{seated: "+beef", older: "", "+f00d"}[min(i, 2)] }
+			time.AfterFunc(change, func() {
+				pressed.Store(ends != "the pressure")
+				full.Store(ends != "the want of room")
+			})
+			if times := w.crowd(12); times[0] == 0 || times[1] > 2*time.Second || times[2] < change {
+				t.Errorf("with %s ending at %v, they had shaken hands at %v", ends, change, times)
+			}
+		})
+	}
 }

@@ -15,6 +15,8 @@ const (
 	signingCost = time.Millisecond
 	// trickle is how many times as much they are charged while the relay is pressed. They do not stop, as some are for calls under way.
 	trickle = 16
+	// Those that would be refused are charged hopelessCost times as much, and wait until the relay has not been pressed for calmFor.
+	hopelessCost, calmFor, lookEvery = 2, 100 * time.Millisecond, 5 * time.Millisecond
 	// mostCredit makes up for a sleep that overran.
 	mostCredit = 2 * time.Millisecond
 )
@@ -30,8 +32,12 @@ type pacer struct {
 	// Those who wait to be greeted are taken newest first, so that under a flood that no queue could hold, a browser's every check has a chance.
 	// repeated has those that have checked again, as every browser does, and goes before greetings.
 	repeated, greetings queue
-	due                 time.Time
-	running             bool
+	// hopeless has those that would only be refused. They go last, and only while the relay has long had time to spare.
+	hopeless queue
+	// pressedAt is when it was last seen to have none.
+	pressedAt time.Time
+	due       time.Time
+	running   bool
 }
 
 // A queue holds each session's next step.
@@ -59,29 +65,37 @@ func (q *queue) remove(s *session) {
 	}
 }
 
-// greet calls begin in its turn. If that leaves over mostWaiting, it returns the oldest session of the longer queue.
-func (p *pacer) greet(s *session, begin func()) (surplus *session) {
+// greet calls begin in its turn. If that leaves over mostWaiting, it returns the oldest session that is hopeless, or else of the longer queue.
+func (p *pacer) greet(s *session, hopeless bool, begin func()) (surplus *session) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.greetings.push(s, begin)
-	if p.start(); p.greetings.order.Len()+p.repeated.order.Len() > mostWaiting {
+	p.unless(hopeless, &p.greetings).push(s, begin)
+	if p.start(); p.greetings.order.Len()+p.repeated.order.Len()+p.hopeless.order.Len() > mostWaiting {
 		longer := &p.greetings
 		if p.repeated.order.Len() > longer.order.Len() {
 			longer = &p.repeated
 		}
-		return longer.order.Front().Value.(step).session
+		return p.unless(p.hopeless.order.Len() > 0, longer).order.Front().Value.(step).session
 	}
 	return nil
 }
 
-// hurry moves a session that is waiting to be greeted to the head.
-func (p *pacer) hurry(s *session) {
+func (p *pacer) unless(hopeless bool, usual *queue) *queue {
+	if hopeless {
+		return &p.hopeless
+	}
+	return usual
+}
+
+// hurry moves a session that is waiting to be greeted to the head of its queue.
+func (p *pacer) hurry(s *session, hopeless bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if place := cmp.Or(p.greetings.places[s], p.repeated.places[s]); place != nil {
+	if place := cmp.Or(p.greetings.places[s], p.repeated.places[s], p.hopeless.places[s]); place != nil {
 		p.greetings.remove(s)
 		p.repeated.remove(s)
-		p.repeated.push(s, place.Value.(step).take)
+		p.hopeless.remove(s)
+		p.unless(hopeless, &p.repeated).push(s, place.Value.(step).take)
 	}
 }
 
@@ -98,6 +112,7 @@ func (p *pacer) forget(s *session) {
 	defer p.mu.Unlock()
 	p.greetings.remove(s)
 	p.repeated.remove(s)
+	p.hopeless.remove(s)
 	p.answers.remove(s)
 }
 
@@ -140,7 +155,7 @@ func (p *pacer) next() (take func(), cost, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	from, place, cost := &p.answers, p.answers.order.Front(), answerCost
-	for _, waiting := range []*queue{&p.repeated, &p.greetings} {
+	for _, waiting := range []*queue{&p.repeated, &p.greetings, &p.hopeless} {
 		if place == nil {
 			from, place, cost = waiting, waiting.order.Back(), greetingCost
 		}
@@ -151,6 +166,14 @@ func (p *pacer) next() (take func(), cost, wait time.Duration) {
 	}
 	if wait := time.Until(p.due); wait > 0 {
 		return nil, 0, wait
+	}
+	if p.pressed != nil && p.pressed() {
+		p.pressedAt = time.Now()
+	}
+	if from == &p.hopeless {
+		if cost *= hopelessCost; time.Since(p.pressedAt) < calmFor {
+			return nil, 0, lookEvery
+		}
 	}
 	next := place.Value.(step)
 	from.remove(next.session)

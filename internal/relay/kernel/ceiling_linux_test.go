@@ -35,7 +35,11 @@ func TestACeilingStopsThePicturesOfThoseWhoObeyAndThenTheirSound(t *testing.T) {
 	}
 	between := relay.SignalBurst - 10*time.Millisecond
 	// A busy machine may use up what is owed before the packet comes, so the picture has a few tries.
-	if passes(picture, between) && passes(picture, between) && passes(picture, between) || !passes(sound, between) || !passes(feedback, between) {
+	stopped := false
+	for range 3 {
+		stopped = stopped || !passes(picture, between)
+	}
+	if !stopped || !passes(sound, between) || !passes(feedback, between) {
 		t.Error("pictures did not give way before sound and feedback")
 	}
 	if !passes(picture, 0) || time.Duration(dues.Ceiling.Load())-monotonic() < 100*time.Second {
