@@ -36,7 +36,7 @@ A party offers its set after its Join, and the relay's Admit has those that both
 | **Removals without a handshake** | A proof follows a Notice. | The party says Hello, as before. |
 | **Calm calls** | Types `0x9e` and `0x9f`: a request for a slice of a signed digest, and its reply. A Hello offers `calm`, and its Welcome has the terms. A bulletin brings the digest, and a relay's report the signs of life. | With no terms, or no relay that offers it, the party watches and checks in as before. An older leader calls the roll every ten minutes, and the party answers. |
 | **Cells** | None for parties and relays: any coordinator answers for any call. A Welcome may name the cell's members, and a Notice that a relay is cut off speaks of the call's own cell. | All coordinators are upgraded before a map is added. |
-| **Direct paths** | A claim in the token, and so in the certificate's profile. | A page never goes direct, as before. A native party that cannot obey a ban is refused. |
+| **Direct paths** | The token's `direct`, which each party obeys for itself, so no certificate needs it. A Hello offers `relayed-only` while its party does. Pages trade invitations as record 12 of their channel, and a relay answers plain STUN. | An older page ignores the invitation. A party that cannot obey a ban is refused, though not by an older coordinator. An older relay tells no address, so only pages on one network meet. |
 
 Ceilings and the mark are in the codecs. [Eight places](extra-places.md) are built. Cells and the claim are only reserved.
 

@@ -4,6 +4,16 @@ interface AudioContext {
   setSinkId?(id: string): Promise<void>;
 }
 
+interface RTCConfiguration {
+  encodedInsertableStreams?: boolean;
+}
+interface RTCRtpSender {
+  createEncodedStreams(): ReadableWritablePair;
+}
+interface RTCRtpReceiver {
+  createEncodedStreams(): ReadableWritablePair;
+}
+
 declare const MediaStreamTrackProcessor: new (init: {track: MediaStreamTrack; maxBufferSize?: number}) => {readable: ReadableStream<VideoFrame>};
 declare const MediaStreamTrackGenerator: new (init: {kind: 'video'}) => MediaStreamTrack & {writable: WritableStream<VideoFrame>};
 

@@ -65,6 +65,8 @@ func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 		return meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: meet.Removed}, nil
 	case h.Watch != 0:
 		return s.watch(w, r, g.Who, h)
+	case !h.Features.Has(claims.Needs) && !h.Trial:
+		return nil, refuse(http.StatusForbidden, "forbidden", "the token has direct set to false, and this client is too old to obey that")
 	}
 	welcome, err := s.cell.Greet(r.Context(), g, httpLine{s, r, claims, h.Stay})
 	if err == cell.ErrPassOn {

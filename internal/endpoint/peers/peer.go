@@ -33,6 +33,8 @@ type Peer struct {
 
 	meet.Certificate
 	ReceiveOnly bool
+	// Invitation is our driver's to it.
+	Invitation string
 	// These two are nil until a run is accepted.
 	Receiver *receive.Receiver
 	Account  *ledger.Account
@@ -106,6 +108,8 @@ type Run struct {
 	Wants, Asked body.Wants
 	// Paused is why it last said that it sends no picture, and ToldPaused why we last said so.
 	Paused, ToldPaused event.Shortage
+	// Invitations are the last that we put in it, that came by it, and that our driver was shown.
+	Invitations struct{ Told, Came, Shown string }
 	// Curbed marks the last of those that lowered its limit by over half.
 	Curbed uint64
 	// Decoders are what it last said that it has, and ToldDecoders what we last said.

@@ -27,6 +27,8 @@ const (
 	Calm
 	// Window has a picture start within one, so that it cannot fill a thin link before there is news of that. It asks nothing of other nodes.
 	Window
+	// RelayedOnly has a party tell the others no address, and take no direct path. It offers this only while it does so, as when its token says to.
+	RelayedOnly
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -46,7 +48,7 @@ const Default Set = 0
 // So does ExtraPlaces, which a real relay offers too. See journal/extra-places.md.
 const Live = Blur | ExtraPlaces
 
-var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window"}
+var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window", "relayed-only"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }

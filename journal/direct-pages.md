@@ -1,0 +1,1 @@
+# Pages that go direct, and that change networks
