@@ -32,6 +32,8 @@ type Person struct {
 	// MaySend names the tracks that the others take from them.
 	MaySend   []string
 	MayRecord bool
+	// NoPicture gives them an extra place, which leaves the four main ones to those who are seen.
+	NoPicture bool
 }
 
 // An App is one call, its people and its page.
@@ -106,7 +108,7 @@ func (a App) routes(c *cluster, r *recorder, invited map[string]Person) http.Han
 	anyone, mayRecord := func(Person) bool { return true }, func(p Person) bool { return p.MayRecord }
 	var visits visits
 	route("POST /token", anyone, func(p Person) (any, error) {
-		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend}
+		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend, NoPicture: p.NoPicture}
 		claims.Subject, claims.Since = p.ID, jwt.NewNumericDate(visits.enter(p.ID, time.Now()))
 		token, err := c.sign(claims)
 		return map[string]any{"url": c.webURL, "token": token, "role": p.Role, "mayRecord": p.MayRecord}, err

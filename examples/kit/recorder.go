@@ -75,7 +75,7 @@ func (r *recorder) start() error {
 	}
 	id := len(r.all) + 1
 	// With no "since" of its own it goes on until it is stopped, in a new file for each visit.
-	claims := backend.Claims{Call: r.app.Call, PartyName: "Recorder", Recorder: true}
+	claims := backend.Claims{Call: r.app.Call, PartyName: "Recorder", Recorder: true, NoPicture: true}
 	claims.Subject = fmt.Sprint("recorder", id) // so that removing one voids no token of the next
 	token, err := r.cluster.sign(claims)
 	if err = errors.Join(err, os.MkdirAll(r.folder, 0o700)); err != nil {

@@ -9,6 +9,7 @@ const ENDINGS = {
   call_ended: 'The call has ended.',
   token_expired: 'This page has been open too long. Reload to join.',
   outdated: 'This page is out of date. Reload to join.',
+  older_party: 'Somebody in the call has an older page. They must reload before you can join.',
   download: 'The call could not be loaded. Check your connection, and reload.',
 };
 

@@ -84,7 +84,7 @@ export function listed(call, kind, options, changed) {
     changed();
   });
   const wishes = kind == 'audio' ? UNTREATED : {width: 1280, height: 720, frameRate: {max: 30}};
-  select.disabled = !call.maySend(options.name);
+  select.disabled = !call.maySend(options.name) || call.noPicture && kind == 'video';
   select.onchange = async () => {
     const deviceId = {exact: select.value};
     if (!select.value) extra.stop();

@@ -3,7 +3,7 @@ import {$, element, setText} from './dom.js';
 
 /** @typedef {import('../src/index.js').Party} Party */
 /** @typedef {Pick<Party, 'freeze'>} Source */
-/** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'paused' | 'speaking'>} Shown */
+/** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'paused' | 'speaking'> & Partial<Pick<Party, 'noPicture' | 'telephone'>>} Shown */
 
 const PLAIN = {muted: false, cameraOff: false, screen: false, reachable: true, frozen: false, paused: /** @type {const} */ (''), speaking: false};
 
@@ -62,8 +62,9 @@ const self = new Tile($('self'), () => freeze('camera'));
  * A picture that has stopped is covered, so that nobody takes it for live.
  * @param {Shown} party
  */
-function coverOf({reachable, cameraOff, frozen, paused}) {
+function coverOf({reachable, cameraOff, frozen, paused, noPicture, telephone}) {
   if (!reachable) return 'Connection lost';
+  if (noPicture) return telephone ? 'On the telephone' : 'Sound only';
   if (cameraOff) return 'Camera is off';
   if (paused) return paused == 'link' ? 'Sound only: the connection is too slow for a picture' : 'Sound only, for now';
   return frozen ? 'Waiting for the picture…' : '';
@@ -107,8 +108,8 @@ function* pictures(parties, me, second) {
 }
 
 /** @param {Shown & Partial<Pick<Party, 'tracks' | 'recorder'>>} party */
-function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tracks, recorder}) {
-  const notes = recorder ? ['recording'] : [muted && 'muted', cameraOff && 'camera off', (screen || tracks?.size) && 'sharing', !reachable && 'connection lost'].filter(Boolean);
+function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tracks, recorder, noPicture}) {
+  const notes = recorder ? ['recording'] : [muted && 'muted', cameraOff && (noPicture ? 'sound only' : 'camera off'), (screen || tracks?.size) && 'sharing', !reachable && 'connection lost'].filter(Boolean);
   return element('li', {}, element('bdi', {}, name), element('small', {}, notes.length ? ` ${notes.join(', ')}` : ''));
 }
 

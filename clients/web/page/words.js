@@ -21,6 +21,7 @@ const ENDINGS = {
   download: ['The call could not be loaded', 'Check your connection.', 'Try again'],
   outdated: ['This page is out of date', 'Load it again. If that does not help, tell whoever invited you.', 'Load again'],
   full: ['The call is full', 'Four people are in it already. You can join when one of them leaves.', 'Try again'],
+  older_party: ['You cannot join this call yet', 'Someone in it has an older app, which could not show that you are listening. Tell whoever invited you.', 'Try again'],
   in_use: ['This link is in use on another device', `Leave the call there first. If that is not you: ${ASK}`, 'Try again'],
   replaced: ['You joined in another window', 'The call goes on there.', 'Use this window'],
   removed: ['You were taken out of the call', ASK],

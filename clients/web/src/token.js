@@ -3,7 +3,7 @@ import {CallError} from './http.js';
 /**
  * Reads a token, without checking its signature.
  * @param {string} token
- * @returns {{call: string, sub: string, iat: number, exp?: number, long_link?: boolean, direct?: boolean, long_delay_ms?: number, party_name?: string, may_send?: string[]}}
+ * @returns {{call: string, sub: string, iat: number, exp?: number, long_link?: boolean, direct?: boolean, long_delay_ms?: number, party_name?: string, may_send?: string[], no_picture?: boolean, telephone?: boolean}}
  */
 export function claimsOf(token) {
   try {

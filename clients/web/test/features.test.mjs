@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
 import {firefox} from './firefox.mjs';
-import {enter, eventually, inWorker, plays, start} from './harness.mjs';
+import {enter, eventually, hears, inWorker, joinPage, plays, says, start} from './harness.mjs';
 import {props} from './props.mjs';
 
 let cluster;
@@ -120,6 +120,16 @@ test('a page that is held up confirms no file, and is not recorded until it has 
   await dialog.accept();
   await holds(recorder, 'the doctor\'s voice', hasDoctor);
   assert.equal(await nurse.evaluate(() => self.file.done.catch(error => error.reason)), 'file_cancelled');
+});
+
+test('a page in an extra place is heard, is shown as a telephone, and sends no picture', async t => {
+  const doctor = await joinPage(await cluster.device(t), cluster.link('wide', 'doctor'));
+  const phone = await enter(cluster, t, 'wide', 'phone', {audio: true, options: {token: cluster.run('token', '--telephone', 'wide', 'phone')}});
+  for (const text of ['On the telephone', 'A phone line is not encrypted']) await says(doctor, text);
+  await Promise.all([hears(doctor), plays(phone, 'audio')]);
+  assert.deepEqual(await phone.evaluate(() => [call.noPicture, call.maySend('camera'), call.parties.get('doctor').noPicture]), [true, false, false]);
+  const picture = () => call.publish(document.createElement('canvas').captureStream().getVideoTracks()[0], {name: 'screen'}).catch(error => error.reason);
+  assert.equal(await phone.evaluate(picture), 'forbidden_track');
 });
 
 test('a visitor\'s first message arrives unaltered, its hang-up outlasts a redial, and it leaves nothing behind', async t => {
