@@ -17,7 +17,7 @@ const (
 	// firstWindow, in bytes of video, is about a key frame at the floor, and more than a small bucket holds. News of it all ends the start.
 	firstWindow = 3500
 	// News is overdue once it is firstNewsSlack later than the path's round trip.
-	firstNewsSlack = 0.15
+	firstNewsSlack = 0.12
 )
 
 // followOpening holds a receiver's video to its window while its path is on trial, and adds what that has shown to a reading.
@@ -33,7 +33,7 @@ func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading)
 	for _, path := range p.usable {
 		heard, length = max(heard, path.HeardOf()), max(length, path.Length, path.Delay.Seconds())
 	}
-	r.overdue = now-heard > 2*length+firstNewsSlack
+	r.overdue, r.slowBack = now-heard > 2*length+firstNewsSlack, s.log.Back(now, slot).Lag > hurtingQueue
 }
 
 // endOpening lifts the window. If the path has proved thin, what still waits of the picture is dropped.
@@ -46,8 +46,8 @@ func (s *Sender) endOpening(slot wire.Slot) {
 }
 
 // Greetings are asked for far oftener than a round trip, and would by themselves fill 64 kbit/s. So each step of the
-// handshake is repeated on a path after firstRepeat, and then after each laterRepeats.
-const firstRepeat, laterRepeats = 150 * time.Millisecond, 250 * time.Millisecond
+// handshake is repeated on a path after firstRepeat, and then after each laterRepeats. A direct one, which no call waits for, has only directRepeats.
+const firstRepeat, laterRepeats, directRepeats = 150 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond
 
 // A greeting is the last that was sent by a path.
 type greeting struct {
@@ -63,14 +63,18 @@ func (s *Sender) MayGreet(now time.Duration, by route.Path, step int) bool {
 	}
 	s.greetings = slices.DeleteFunc(s.greetings, func(g greeting) bool { return now > g.next+laterRepeats })
 	i := slices.IndexFunc(s.greetings, func(g greeting) bool { return g.by == by && g.step == step })
+	first, later := firstRepeat, laterRepeats
+	if by.Relay == "" {
+		first, later = directRepeats, directRepeats
+	}
 	switch {
 	case i < 0:
-		s.greetings = append(s.greetings, greeting{by, step, now, now + firstRepeat})
+		s.greetings = append(s.greetings, greeting{by, step, now, now + first})
 	case now == s.greetings[i].at: // a direct path is tried at several addresses at once
 	case now < s.greetings[i].next:
 		return false
 	default:
-		s.greetings[i].at, s.greetings[i].next = now, now+laterRepeats
+		s.greetings[i].at, s.greetings[i].next = now, now+later
 	}
 	return true
 }

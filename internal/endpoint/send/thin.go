@@ -30,7 +30,9 @@ const ( // see journal/sound-first.md
 	// One that passes, for a picture that then does not stand, has not emptied the bucket. Later ones stay at their top rate, for times that grow likewise.
 	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
 	// A burst before a trial makes a queue of burstQueue, on a path that is as thin as it was.
-	burstQueue = 0.12
+	burstQueue = 0.09
+	// A width follows the rates that are seen in widthMemory of queue.
+	widthMemory = 0.6
 	// After a trial, the picture starts at the floor, and may double in each doubling.
 	doubling = 0.7
 	// Sound has unknownRoom on a thin path that is yet to be measured, and leastRoom while a queue holds up the news of that.
@@ -52,8 +54,8 @@ type reading struct {
 	jammed, thinBack bool
 	// muted says that the thinner leg has no sound to carry.
 	muted bool
-	// While the path opens, overdue says that there should have been more news by now.
-	overdue bool
+	// While the path opens, overdue says that there should have been more news by now, and slowBack that all from the peer is late.
+	overdue, slowBack bool
 }
 
 // needs returns the rate under which a picture is paused, and that from which it comes back.
@@ -107,6 +109,8 @@ type thinness struct {
 	windowed bool
 	// shown is the rate at which it last drained a queue during a pause.
 	shown forecast.Rate
+	// width, unless it is 0, is the rate at which it has lately drained a queue. Behind a bucket nothing else shows that.
+	width forecast.Rate
 	// room is the rate that sound can count on during a pause.
 	room forecast.Rate
 	// It has leastRoom until drainsUntil, so that a backlog drains.
@@ -196,6 +200,9 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	case tried:
 		t.followTried(now, r)
 	}
+	if t.tooThin() && t.width > 0 {
+		t.followWidth(now, r)
+	}
 	if t.tooThin() && t.room >= slidesFrom {
 		t.slidesUntil = now + thinFor
 	}
@@ -243,7 +250,7 @@ func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	case tested, now > t.since+t.wait && !r.hurts: // news that is overdue by a clear way back is only late
 		t.stage, t.since, t.wait = roomy, now, 0
 	case r.overdue:
-		if t.stage = doubted; r.hurts {
+		if t.stage = doubted; r.hurts || r.slowBack {
 			t.room = leastRoom
 		}
 	}
@@ -259,7 +266,9 @@ func (t *thinness) pause(now forecast.Seconds, r reading) {
 	t.stage, t.since, t.wait, t.standing, t.shaped = thin, now, 0, false, t.shaped || !t.proven
 	switch {
 	case r.level < pauseUnder:
-		t.room = r.level
+		if t.room = r.level; t.windowed && t.shaped {
+			t.width = r.level
+		}
 	case t.proven: // thinner sound would put off the picture's return
 		t.room = unknownRoom
 	default:
@@ -275,7 +284,7 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	case r.hurts && r.level < pauseUnder:
 		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.level
 	case r.hurts:
-	case wide && t.shaped && t.windowed:
+	case t.windowed && t.shaped && (wide || t.outgrown(r)):
 		t.stage, t.since = burst, now
 	case wide && t.shaped:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
@@ -286,13 +295,29 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	}
 }
 
+// outgrown reports that the path reads much wider than it was measured, and that sound could do with the room.
+func (t *thinness) outgrown(r reading) bool {
+	thinned := t.width > 0 && plan.SoundFor(t.width).Kbps < plan.FullSoundKbps
+	return thinned && r.level > sameRate*t.width && r.heard > t.since+t.wait
+}
+
+// followWidth learns from a short queue, and gives sound that room. Behind a long one so little is sent that the rate reads low.
+func (t *thinness) followWidth(now forecast.Seconds, r reading) {
+	if draining := t.draining || now < t.drainsUntil; r.queued && r.last < pauseUnder && !draining {
+		t.width *= math.Pow(r.last/t.width, min((now-t.at)/widthMemory, 1))
+	}
+	if t.stage != tried {
+		t.room = max(t.width, leastRoom)
+	}
+}
+
 // burstBytes is a full packet, which any bucket holds, and what the path drains in burstQueue.
 func (t *thinness) burstBytes() float64 { return 1500 + burstQueue*t.room }
 
 func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	switch under, _ := r.needs(); {
 	case r.queued && r.last < under:
-		t.stage, t.since, t.wait = thin, now, longer(t.wait)
+		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
 	case r.heard > t.since+plan.Interval:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
@@ -303,8 +328,11 @@ func (t *thinness) followTried(now forecast.Seconds, r reading) {
 	case r.queued && r.last < under, r.jammed && r.thinBack:
 		const overshoot = 1.5 // by the time that its news has come
 		t.room = min(t.trial(now)/overshoot, max(r.last, t.shown))
+		if t.windowed && r.queued {
+			t.width = max(t.width, t.room)
+		}
 		t.stage, t.since, t.wait = thin, now, longer(t.wait)
 	case r.heard > t.since+t.hold && t.trial(r.heard-t.hold) == t.top && !r.queued:
-		t.stage, t.since, t.triedAt, t.passed = roomy, now, now, t.top
+		t.stage, t.since, t.triedAt, t.passed, t.width = roomy, now, now, t.top, 0
 	}
 }
