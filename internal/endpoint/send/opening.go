@@ -16,8 +16,8 @@ import (
 const (
 	// firstWindow, in bytes of video, is about a key frame at the floor, and more than a small bucket holds. News of it all ends the start.
 	firstWindow = 3500
-	// News is overdue once it is firstNewsSlack later than the path's round trip.
-	firstNewsSlack = 0.12
+	// News is overdue once it is firstNewsSlack later than the path's round trip. One that seems longer than longestFirst each way may have been timed behind a queue.
+	firstNewsSlack, longestFirst = 0.12, 0.15
 )
 
 // followOpening holds a receiver's video to its window while its path is on trial, and adds what that has shown to a reading.
@@ -33,7 +33,7 @@ func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading)
 	for _, path := range p.usable {
 		heard, length = max(heard, path.HeardOf()), max(length, path.Length, path.Delay.Seconds())
 	}
-	r.overdue, r.slowBack = now-heard > 2*length+firstNewsSlack, s.log.Back(now, slot).Lag > hurtingQueue
+	r.overdue, r.slowBack = now-heard > 2*min(length, longestFirst)+firstNewsSlack, s.log.Back(now, slot).Lag > hurtingQueue
 }
 
 // endOpening lifts the window. If the path has proved thin, what still waits of the picture is dropped.

@@ -17,8 +17,10 @@ const ( // see journal/sound-first.md
 	// Slides need only slidesFrom. They make a path read thinner, so it has room for them until it has not shown that for thinFor.
 	slidesFrom = 100_000 / 8
 	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
-	// For one that has never carried a picture newThinFor is enough, and doubtedThinFor where joining has given cause for doubt.
-	thinFor, newThinFor, doubtedThinFor = 10.0, 5.0, 0.3
+	// For one that has never carried a picture newThinFor is enough, and shapedThinFor for one that has been paused as new before.
+	thinFor, newThinFor, shapedThinFor = 10.0, 5.0, 0.3
+	// A new path that has under clearlyThin of what a picture needs is paused as soon as its window shows that, or else after clearlyThinFor.
+	clearlyThin, clearlyThinFor = 0.8, 1.0
 	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
 	hurtMemory = 1.0
 	// A leg's queue shows in the packets that are sent lateBy after its fall.
@@ -163,7 +165,7 @@ func (t *thinness) most(now forecast.Seconds) float64 {
 
 // open holds the picture back until the path is measured, or for as long as its news should take.
 func (t *thinness) open(now, patience forecast.Seconds) {
-	t.stage, t.since, t.wait, t.room, t.shaped, t.windowed = opening, now, patience, unknownRoom, true, true
+	t.stage, t.since, t.wait, t.room, t.windowed = opening, now, patience, unknownRoom, true
 }
 
 func (t *thinness) follow(now forecast.Seconds, r reading) {
@@ -229,7 +231,9 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 	}
 	patience := thinFor
 	if t.shaped {
-		patience = doubtedThinFor
+		patience = shapedThinFor
+	} else if t.windowed && !t.proven && r.level < clearlyThin*pauseUnder {
+		patience = clearlyThinFor
 	} else if !t.proven {
 		patience = newThinFor
 	}
@@ -240,14 +244,21 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 
 func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	under, _ := r.needs()
-	tested := t.testedAt > 0 && r.heard >= t.testedAt || r.heard > t.began+stands
-	narrow := r.level < under || r.queued && r.last < under
+	under *= clearlyThin
+	// A level comes down from its guess in steps, so a path whose last rate was thin is given time to show that.
+	falling := r.queued && r.last < under
+	tested := t.testedAt > 0 && r.heard >= t.testedAt && !falling
+	patience := t.wait
+	if r.slowBack {
+		patience = newThinFor
+	}
+	late := now > t.since+patience && !r.hurts // with nothing in its way, so the path may only have late feedback
 	switch {
-	case narrow && r.hurts:
+	case r.level < under && r.hurts:
 		r.level = min(r.level, r.last)
 		t.pause(now, r)
 		t.draining = true
-	case tested, now > t.since+t.wait && !r.hurts: // news that is overdue by a clear way back is only late
+	case tested, late, r.heard > t.began+stands:
 		t.stage, t.since, t.wait = roomy, now, 0
 	case r.overdue:
 		if t.stage = doubted; r.hurts || r.slowBack {
@@ -318,7 +329,10 @@ func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	switch under, _ := r.needs(); {
 	case r.queued && r.last < under:
 		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
-	case r.heard > t.since+plan.Interval:
+	case r.heard <= t.since+plan.Interval:
+	case t.triedAt == 0 && t.wait == 0 && r.level >= t.top: // most likely a radio that began in a fade
+		t.stage, t.since, t.triedAt, t.width = roomy, now, now, 0
+	default:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
 }
