@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -20,6 +21,9 @@ const (
 	firstNewsSlack, longestFirst = 0.12, 0.15
 )
 
+// openWindow starts one for a receiver.
+func (s *Sender) openWindow(slot wire.Slot) { s.out.Windows[slot] = egress.Window{Bytes: firstWindow} }
+
 // followOpening holds a receiver's video to its window while its path is on trial, and adds what that has shown to a reading.
 func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading) {
 	p, window := &s.peers[slot], &s.out.Windows[slot]
@@ -29,7 +33,7 @@ func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading)
 	if p.thin.testedAt == 0 && window.Full() {
 		p.thin.testedAt = window.SentAt
 	}
-	heard, length := p.thin.began, 0.0
+	heard, length := p.thin.since, 0.0
 	for _, path := range p.usable {
 		heard, length = max(heard, path.HeardOf()), max(length, path.Length, path.Delay.Seconds())
 	}
@@ -46,8 +50,8 @@ func (s *Sender) endOpening(slot wire.Slot) {
 }
 
 // Greetings are asked for far oftener than a round trip, and would by themselves fill 64 kbit/s. So each step of the
-// handshake is repeated on a path after firstRepeat, and then after each laterRepeats. A direct one, which no call waits for, has only directRepeats.
-const firstRepeat, laterRepeats, directRepeats = 150 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond
+// handshake is repeated on a path after firstRepeat, and then after each laterRepeats. A direct one, which no call waits for, has only rareRepeats, as has any Presence behind a queue.
+const firstRepeat, laterRepeats, rareRepeats = 150 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond
 
 // A greeting is the last that was sent by a path.
 type greeting struct {
@@ -64,8 +68,8 @@ func (s *Sender) MayGreet(now time.Duration, by route.Path, step int) bool {
 	s.greetings = slices.DeleteFunc(s.greetings, func(g greeting) bool { return now > g.next+laterRepeats })
 	i := slices.IndexFunc(s.greetings, func(g greeting) bool { return g.by == by && g.step == step })
 	first, later := firstRepeat, laterRepeats
-	if by.Relay == "" {
-		first, later = directRepeats, directRepeats
+	if by.Relay == "" || s.Crowded(by.Far.Lane.Slot()) {
+		first, later = rareRepeats, rareRepeats
 	}
 	switch {
 	case i < 0:

@@ -107,8 +107,8 @@ type thinness struct {
 	hold        forecast.Seconds
 	// proven says that it has ever carried a picture, standing that it does now, and shaped that it may be behind a bucket.
 	proven, standing, shaped bool
-	// windowed says that it began within a window.
-	windowed bool
+	// windowed says that it began within a window, and reopened that it has had its second.
+	windowed, reopened bool
 	// shown is the rate at which it last drained a queue during a pause.
 	shown forecast.Rate
 	// width, unless it is 0, is the rate at which it has lately drained a queue. Behind a bucket nothing else shows that.
@@ -257,9 +257,11 @@ func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	case r.level < under && r.hurts:
 		r.level = min(r.level, r.last)
 		t.pause(now, r)
-		t.draining = true
-	case tested, late, r.heard > t.began+stands:
-		t.stage, t.since, t.wait = roomy, now, 0
+		if t.draining = true; t.reopened {
+			t.wait = firstRest
+		}
+	case tested, late, r.heard > t.since+stands:
+		t.stage, t.since, t.wait, t.width = roomy, now, 0, 0
 	case r.overdue:
 		if t.stage = doubted; r.hurts || r.slowBack {
 			t.room = leastRoom
@@ -330,8 +332,9 @@ func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	case r.queued && r.last < under:
 		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
 	case r.heard <= t.since+plan.Interval:
-	case t.triedAt == 0 && t.wait == 0 && r.level >= t.top: // most likely a radio that began in a fade
-		t.stage, t.since, t.triedAt, t.width = roomy, now, now, 0
+	case !t.reopened && t.wait == 0 && r.level >= t.top: // most likely a radio that began in a fade
+		t.open(now, guessedFor)
+		t.reopened, t.testedAt = true, 0
 	default:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
