@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -20,9 +19,6 @@ const (
 	// News is overdue once it is firstNewsSlack later than the path's round trip. One that seems longer than longestFirst each way may have been timed behind a queue.
 	firstNewsSlack, longestFirst = 0.12, 0.15
 )
-
-// openWindow starts one for a receiver.
-func (s *Sender) openWindow(slot wire.Slot) { s.out.Windows[slot] = egress.Window{Bytes: firstWindow} }
 
 // followOpening holds a receiver's video to its window while its path is on trial, and adds what that has shown to a reading.
 func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading) {

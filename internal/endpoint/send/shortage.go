@@ -74,7 +74,7 @@ func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 	if p.thin.began == 0 {
 		if p.thin.began = now; s.Window {
 			p.thin.open(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
-			s.openWindow(slot)
+			s.out.Windows[slot].Bytes = firstWindow
 		}
 	}
 	// A slide, or a huge key frame, is meant to take its time. A pause would throw away all that has crossed of it.
@@ -85,8 +85,6 @@ func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 	s.followOpening(now, slot, &r)
 	if p.thin.follow(now, r); opened && !p.thin.opens() {
 		s.endOpening(slot)
-	} else if !opened && p.thin.opens() {
-		s.openWindow(slot)
 	}
 }
 

@@ -107,8 +107,8 @@ type thinness struct {
 	hold        forecast.Seconds
 	// proven says that it has ever carried a picture, standing that it does now, and shaped that it may be behind a bucket.
 	proven, standing, shaped bool
-	// windowed says that it began within a window, and reopened that it has had its second.
-	windowed, reopened bool
+	// windowed says that it began within a window.
+	windowed bool
 	// shown is the rate at which it last drained a queue during a pause.
 	shown forecast.Rate
 	// width, unless it is 0, is the rate at which it has lately drained a queue. Behind a bucket nothing else shows that.
@@ -257,11 +257,9 @@ func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	case r.level < under && r.hurts:
 		r.level = min(r.level, r.last)
 		t.pause(now, r)
-		if t.draining = true; t.reopened {
-			t.wait = firstRest
-		}
+		t.draining = true
 	case tested, late, r.heard > t.since+stands:
-		t.stage, t.since, t.wait, t.width = roomy, now, 0, 0
+		t.stage, t.since, t.wait = roomy, now, 0
 	case r.overdue:
 		if t.stage = doubted; r.hurts || r.slowBack {
 			t.room = leastRoom
@@ -331,11 +329,7 @@ func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	switch under, _ := r.needs(); {
 	case r.queued && r.last < under:
 		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
-	case r.heard <= t.since+plan.Interval:
-	case !t.reopened && t.wait == 0 && r.level >= t.top: // most likely a radio that began in a fade
-		t.open(now, guessedFor)
-		t.reopened, t.testedAt = true, 0
-	default:
+	case r.heard > t.since+plan.Interval:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
 }
