@@ -32,6 +32,7 @@ func (e *Endpoint) followCalm(now time.Duration, p *peers.Peer) {
 	silent := r.Calm == silentReports && !e.sender.Gives(p.Slot, event.Audio) && !e.sender.Gives(p.Slot, event.Video)
 	// On a thin link sound comes in few packets, and signs of life between them would take its room.
 	e.router.SetIdle(p.Slot, silent || p.PausedFrom == event.ThinLink || e.sender.Crowded(p.Slot))
+	e.router.SetDraining(p.Slot, e.sender.Draining(p.Slot))
 }
 
 // gets reports whether a peer may be sending us anything of a kind. A file counts as video.

@@ -31,13 +31,20 @@ type pulse struct {
 	theirPatience time.Duration
 	// silent says that our patience has run out, and flowing that media has come at all.
 	silent, flowing bool
-	idle            bool
+	idle, draining  bool
 }
 
 // SetIdle says whether neither we nor a peer have any media for the other. A failure then loses none, so we wait longer, and it sends fewer beats.
 func (r *Router) SetIdle(slot wire.Slot, idle bool) {
 	if p := r.peer(slot); p != nil && p.idle != idle {
 		p.idle, r.Due = idle, 0
+	}
+}
+
+// SetDraining says whether the start of our media to a peer may still wait in a queue. That it does not hear us is then no sign of a firewall.
+func (r *Router) SetDraining(slot wire.Slot, draining bool) {
+	if p := r.peer(slot); p != nil {
+		p.draining = draining
 	}
 }
 

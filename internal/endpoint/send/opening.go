@@ -78,3 +78,9 @@ func (s *Sender) MayGreet(now time.Duration, by route.Path, step int) bool {
 	}
 	return true
 }
+
+// Draining reports that a receiver's window may still wait in a queue, in the first seconds of its path.
+func (s *Sender) Draining(slot wire.Slot) bool {
+	t := &s.peers[slot].thin
+	return (t.stage == doubted || t.draining) && s.now.Seconds() < t.began+newThinFor
+}
