@@ -46,6 +46,7 @@ func init() {
 	flags.StringVar(&options.Out, "out", "", "the `folder` for the records, in place of any earlier ones (required)")
 	flags.Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
+	featuresFlag(flags, &options.Features)
 	controllerFlag(flags, &options.Controller)
 	flags.StringVar(&options.Peer, "peer", "", "chromium, to score its own WebRTC on the same link")
 	flags.DurationSliceVar(&options.PeerDelays, "peer-delay", nil, "have each peer send H.264, hold frames to about this `age`, and be scored as they are shown")

@@ -61,7 +61,7 @@ func (l *lab) describeNodes() error {
 	for _, r := range l.scenario.AllRelays() {
 		n := l.nodes[r.ID]
 		n.args = func() []string {
-			return slices.Concat([]string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
+			return slices.Concat([]string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity), flag("squeezed", r.Squeezed),
 				"--url", l.url(), "--keys", l.keysDir(), "--records", l.Out,
 				"--clock-within", "1ms", // the machine's clock is the true time of a scenario
 				"--address-share", "1"}, // a region's whole crowd has one address here

@@ -9,6 +9,7 @@ package lab
 import (
 	"errors"
 	"github.com/harborline/harborline/internal/endpoint/send"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"io"
 	"time"
 )
@@ -21,6 +22,8 @@ type Options struct {
 	Out string
 	// Controller is the parties', by its name.
 	Controller send.Controller
+	// Features are offered by the native parties of a call, besides those that all offer.
+	Features feature.Set
 	// Peer, if set, is the browser that plays the call on its own WebRTC. Encoder is
 	// the browser whose codecs Harborline carries in place of synthetic media.
 	Peer, Encoder string

@@ -34,6 +34,9 @@ func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 		flag("start-us", l.start.Add(stay[0]).UnixMicro()), flag("duration", stay[1]-stay[0]),
 		flag("linger", l.scenario.Duration+linger-stay[1]), flag("seed", l.scenario.Seed),
 		flag("controller", l.Controller), "--record", l.recordPath(p.ID), "--state", disk}
+	if l.Features != 0 {
+		args = append(args, flag("features", l.Features))
+	}
 	if !p.Send {
 		args = append(args, "--receive-only")
 	}
