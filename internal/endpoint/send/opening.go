@@ -33,7 +33,7 @@ func (s *Sender) followOpening(now forecast.Seconds, slot wire.Slot, r *reading)
 	for _, path := range p.usable {
 		heard, length = max(heard, path.HeardOf()), max(length, path.Length, path.Delay.Seconds())
 	}
-	r.overdue, r.slowBack = now-heard > 2*min(length, longestFirst)+firstNewsSlack, s.log.Back(now, slot).Lag > hurtingQueue
+	r.overdue, r.slowBack = now-heard > 2*min(length, longestFirst)+firstNewsSlack, s.log.Back(now, slot).Lag > deepQueue
 }
 
 // endOpening lifts the window. If the path has proved thin, what still waits of the picture is dropped.

@@ -24,7 +24,8 @@ const soundApart = 520 * time.Millisecond
 const mutedAfter = 3 * time.Second
 
 // A queue of hurtingQueue is in the sound's way. A jam on the way back holds up news that is heldNews later than usual.
-const hurtingQueue, heldNews = 0.1, 0.2
+// A window makes a deepQueue on any link that is clearly thin, and even heavy jitter does not pass for one.
+const hurtingQueue, heldNews, deepQueue = 0.1, 0.2, 0.19
 
 // shortages are what keeps pictures from any receiver, and what that has meant for the sound.
 type shortages struct {
@@ -102,6 +103,7 @@ func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) read
 	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
 	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
 	r.backlog = p.Queued() > plan.Deadline-p.Transit
+	r.deep = p.Queued() > deepQueue
 	r.queued = p.Queued() > hurtingQueue/2
 	return r
 }

@@ -19,8 +19,9 @@ const ( // see journal/sound-first.md
 	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
 	// For one that has never carried a picture newThinFor is enough, and shapedThinFor for one that has been paused as new before.
 	thinFor, newThinFor, shapedThinFor = 10.0, 5.0, 0.3
-	// A new path that has under clearlyThin of what a picture needs is paused as soon as its window shows that, or else after clearlyThinFor.
-	clearlyThin, clearlyThinFor = 0.8, 1.0
+	// A new path that has under clearlyThin of what a picture needs is paused as soon as a deep queue shows that.
+	// That queue must outlast deepFor, and so one late packet.
+	clearlyThin, deepFor = 0.8, 0.12
 	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
 	hurtMemory = 1.0
 	// A leg's queue shows in the packets that are sent lateBy after its fall.
@@ -49,7 +50,8 @@ type reading struct {
 	// heard is when the newest packet was sent that there is news of.
 	heard forecast.Seconds
 	// hurts says that a queue or a policer is in the sound's way, and queued that there is a shorter queue at least.
-	hurts, queued bool
+	// deep says that the queue is too long to be jitter.
+	hurts, queued, deep bool
 	// backlog says that the queue is so long that no sound is in time.
 	backlog bool
 	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
@@ -100,6 +102,8 @@ type thinness struct {
 	began, at, triedAt, testedAt forecast.Seconds
 	// The path has read thin since thinSince, or does not if that is 0. It last did at thinAt, and last hurt the sound at hurtAt.
 	thinSince, thinAt, hurtAt forecast.Seconds
+	// Its queue was last not deep at shallowAt.
+	shallowAt forecast.Seconds
 	// It last had room for a picture with no sound at fitAt.
 	fitAt forecast.Seconds
 	// A trial rises to top, and stays there for hold. The last to pass rose to passed.
@@ -173,6 +177,10 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	if r.hurts {
 		t.hurtAt = now
 	}
+	if !r.deep {
+		t.shallowAt = now
+	}
+	r.deep = now-t.shallowAt > deepFor
 	if t.draining && r.heard > t.testedAt && !r.queued {
 		t.draining = false
 	}
@@ -232,10 +240,11 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 	patience := thinFor
 	if t.shaped {
 		patience = shapedThinFor
-	} else if t.windowed && !t.proven && r.level < clearlyThin*pauseUnder {
-		patience = clearlyThinFor
 	} else if !t.proven {
 		patience = newThinFor
+	}
+	if clearly := r.deep && r.level < clearlyThin*pauseUnder; clearly && t.windowed && !t.proven {
+		patience = 0
 	}
 	if t.thinSince > 0 && now-t.thinSince > patience && t.hurt(now) {
 		t.pause(now, r)
@@ -254,14 +263,14 @@ func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	}
 	late := now > t.since+patience && !r.hurts // with nothing in its way, so the path may only have late feedback
 	switch {
-	case r.level < under && r.hurts:
+	case r.level < under && r.deep:
 		r.level = min(r.level, r.last)
 		t.pause(now, r)
 		t.draining = true
 	case tested, late, r.heard > t.since+stands:
 		t.stage, t.since, t.wait = roomy, now, 0
 	case r.overdue:
-		if t.stage = doubted; r.hurts || r.slowBack {
+		if t.stage = doubted; r.deep || r.slowBack {
 			t.room = leastRoom
 		}
 	}
@@ -289,13 +298,14 @@ func (t *thinness) pause(now forecast.Seconds, r reading) {
 
 func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	wide := r.level >= t.top && r.heard > t.since+t.wait
+	bursts := t.windowed && t.shaped
 	switch {
 	case r.hurts && min(r.last, r.level) >= resumeFrom && !r.jammed: // a bucket would be down to its rate
 		t.wait = 0
 	case r.hurts && r.level < pauseUnder:
 		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.level
 	case r.hurts:
-	case t.windowed && t.shaped && (wide || t.outgrown(r)):
+	case bursts && (wide || t.outgrown(r)):
 		t.stage, t.since = burst, now
 	case wide && t.shaped:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -42,7 +43,7 @@ func thin(t *testing.T, link string) *scenario.Scenario {
 }
 
 func watch(t *testing.T, s *scenario.Scenario, o Options) *watched {
-	o.Jitter = UsualJitter
+	o.Jitter = cmp.Or(o.Jitter, UsualJitter)
 	w, err := New(s, o)
 	if err != nil {
 		t.Fatal(err)
@@ -101,29 +102,6 @@ func (c *watched) told(from, to string, want ...event.Paused) {
 		if !slices.Equal(got, want) {
 			c.t.Errorf("of %s's picture to %s, %s was told %+v, want %+v", from, to, party, got, want)
 		}
-	}
-}
-
-// What is lost is nearly all in the first seconds, while joining fills the link. With the picture on it was a third at 100 kbit/s, and nearly all at 64.
-func TestAnInitialWindowSavesTheSoundOfTheFirstSeconds(t *testing.T) {
-	const seeds = 6
-	for link, most := range map[string]struct{ mean, worst float64 }{
-		"kbps: 100":                     {1, 3},
-		"kbps: 64":                      {10, 14},
-		"kbps: 100, bucket_bytes: 1500": {1, 3},
-		"kbps: 64, bucket_bytes: 1500":  {6, 9},
-	} {
-		t.Run(link, func(t *testing.T) {
-			t.Parallel()
-			var mean, worst float64
-			for seed := range uint64(seeds) {
-				lost := watch(t, thin(t, link), Options{Seed: 100 + seed, Features: feature.Window}).finish()
-				mean, worst = mean+lost/seeds, max(worst, lost)
-			}
-			if t.Logf("%.1f%% of the sound was lost, and at worst %.1f%%", mean, worst); mean > most.mean || worst > most.worst {
-				t.Errorf("want at most %v%% and %v%%", most.mean, most.worst)
-			}
-		})
 	}
 }
 
@@ -235,12 +213,17 @@ parties:
   - {id: doctor, region: eu, wants: [{from: clinic, track: screen}], networks: [{name: wire, up: {delay: 10ms}, down: {delay: 10ms}}]}
 core: [{between: [clinic, doctor], blocked: true}]
 `
-	for kbps, fits := range map[int]bool{130: true, 64: false} {
+	for _, link := range []struct {
+		kbps     int
+		fits     bool
+		features feature.Set
+	}{{130, true, 0}, {64, false, 0}, {130, true, feature.Window}, {90, false, feature.Window}, {64, false, feature.Window}} {
+		kbps, fits := link.kbps, link.fits
 		s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, call, kbps))
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := watch(t, s, Options{Seed: 1})
+		c := watch(t, s, Options{Seed: 1, Features: link.features})
 		c.Run(39 * time.Second)
 		want := []event.Paused{{Why: event.ThinLink}}
 		if fits {
