@@ -40,12 +40,18 @@ require (
 	github.com/andybalholm/brotli v1.3.0
 	github.com/at-wat/ebml-go v0.19.4
 	github.com/bluenviron/mediacommon/v2 v2.11.0
+	github.com/emiago/sipgo v1.8.1
 	github.com/gofrs/flock v0.13.2
+	github.com/icholy/digest v1.2.1
+	github.com/pion/opus v0.2.0
 	github.com/safchain/ethtool v0.7.0
+	github.com/zaf/g711 v1.4.0
 )
 
 require (
 	github.com/dustin/go-humanize v1.0.1 // indirect
+	github.com/gobwas/httphead v0.1.0 // indirect
+	github.com/gobwas/ws v1.6.1 // indirect
 	github.com/klauspost/crc32 v1.3.0 // indirect
 	github.com/minio/crc64nvme v1.1.1 // indirect
 	github.com/minio/md5-simd v1.1.2 // indirect

@@ -36,7 +36,7 @@ var layers = map[string]int{
 	"internal/relay/websocket": drivers,
 	"internal/ops":             drivers, "internal/sys": drivers,
 
-	"internal/gateway": programs, "internal/recorder": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,
+	"internal/gateway": programs, "internal/telephone": programs, "internal/recorder": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,
 
 	"internal/proving": proving,
 	"cmd":              commands,
