@@ -20,7 +20,7 @@ const ( // see journal/sound-first.md
 	// For one that has never carried a picture newThinFor is enough, and shapedThinFor for one that has been paused as new before.
 	thinFor, newThinFor, shapedThinFor = 10.0, 5.0, 0.3
 	// A new path that has under clearlyThin of what a picture needs is paused as soon as a deep queue shows that.
-	// That queue must outlast deepFor, and so one late packet.
+	// That queue must outlast deepFor, and so one late packet, unless no sound could be in time behind it.
 	clearlyThin, deepFor = 0.8, 0.12
 	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
 	hurtMemory = 1.0
@@ -180,7 +180,7 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	if !r.deep {
 		t.shallowAt = now
 	}
-	r.deep = now-t.shallowAt > deepFor
+	r.deep = r.backlog || now-t.shallowAt > deepFor
 	if t.draining && r.heard > t.testedAt && !r.queued {
 		t.draining = false
 	}
