@@ -19,7 +19,7 @@ Its shims took as much CPU as the relays, any process that fell 100 ms behind vo
 | Leave a generator's late time unscored, as a party's stall is | A failover's clock would start after it, which flatters. |
 | The weight in the beat's own bytes | It would redraw every simulated fleet. It is in the bundle's header. |
 | Start the ramp from prepared tickets | Those calls would not be in the roster, whose size is part of the question. Cells shorten the ramp instead. |
-| Cheaper thin calls | Not built. Half of a generator's time is the product's router, waiting for memory, and the largest single function has 4%. At 1,100 calls a core they cost 270 cores at full size, which a short ramp makes affordable. |
+| Cheaper thin calls | Not built. Half of a generator's time is the product's router, waiting for memory, and the largest single function has 4%. With room for bursts they take 640 cores at full size, which a short ramp makes affordable. |
 
 ## What failed
 
@@ -33,3 +33,19 @@ Our first test of setting aside a slow relay began to starve it at 0 s, and so c
 
 One machine plays about 15,000 calls. It cannot show what a full relay, a generator and a cell each cost on machines of their own, nor whether cells, digests and squeezing hold together at 300,000.
 An eighth of the fleet answers the first, and sizes the second.
+
+## An eighth, with too few generators
+
+At `48e9b068`: 37,500 calls on ten relays, one of them slow, with one cell of three coordinators 70 to 130 ms apart, and six generators. All had 8 cores. It took 10 core-hours, and **is void.**
+
+| | Cores |
+|---|--:|
+| A relay with 4,500 thin calls, where a relay and its share of a shim had taken 1.8 with 3,750 | **0.42** |
+| A coordinator, at 134 new calls a second, each with about 25 Hellos. The hosts stole 1.4 more from the median one, and 3.9 from the worst. | 2.7 |
+| A generator with 6,250 calls | 5.3 to 6.3, and 60 to 200 ms behind when calm |
+
+**We had guessed that 6,250 calls would fit a generator.** Four of the six collapsed, at least one before the cut. A party that is late with its digests goes back to watching, its handshakes make the generator later still, and that never ended.
+A fixed limit on the generator's heap made it worse: on one machine, such a burst had the collector take 58% of the CPU. It now has a ballast and no limit. Give a generator 3,750 calls.
+Of the 3,060 thin calls that the two others had in the lost region, 7 were late, though their generators were 200 to 500 ms behind.
+
+The digests' signatures are 14% of a generator, and the routers' polls 44%. Skipping polls while every peer is heard would save a quarter, and make the routers' own timers late.

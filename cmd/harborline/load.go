@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"time"
 
@@ -193,11 +193,11 @@ func (f *loadFlags) play(cmd *cobra.Command) error {
 		fmt.Fprintf(cmd.OutOrStdout(), "0 s is at --start-us %d\n", f.Start.UnixMicro())
 	}
 	if calls := f.Scenario.Fleet.Calls / f.Parts; f.Bundles {
-		// The collector runs only when this heap is full, and so gives none of it back.
+		// The ballast keeps collections rare, and the touched pages from being given back. Under a limit, a burst of connections would have it collect for ever.
 		heap := 256<<20 + 2*calls*callMemory + f.Whole/f.Parts*wholeMemory
-		debug.SetGCPercent(-1)
+		ballast := make([]byte, heap/2)
+		defer runtime.KeepAlive(ballast)
 		fleet.HoldHugePages(heap)
-		debug.SetMemoryLimit(int64(heap + heap/4))
 	}
 	stays, err := load.Run(cmd.Context(), f.Config, log)
 	if err := errors.Join(err, log.Close(), stays.Save(f.out, name)); err != nil {
