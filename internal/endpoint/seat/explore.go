@@ -15,6 +15,8 @@ import (
 const (
 	// fareEvery is how often a party asks how its media fares.
 	fareEvery = 100 * time.Millisecond
+	// For guessedFor the media's rate is a guess, and on a thin link the first sound needs every byte. The routine rounds are quick then.
+	guessedFor = 600 * time.Millisecond
 	// No more rounds are sent behind mostAwaited that nobody has answered: the access link has stalled.
 	mostAwaited = 6
 	// A relay that is farther by evenDetour is surveyed half as often.
@@ -33,6 +35,8 @@ type explorer struct {
 	found []finding
 	// reliefs are the relays that have lately been found to rid the lane of a bad route.
 	reliefs []relief
+	// began is when media first had a lane.
+	began time.Duration
 	// bypass compares our leg to the home with the direct path, while the media is on that.
 	bypass bypass
 }
@@ -87,6 +91,7 @@ func (s *Seats) weigh() {
 	if x.fare.Measured() {
 		s.Reached(s.Now + fareEvery)
 	}
+	x.began = cmp.Or(x.began, s.Now)
 	x.past.Follow(s.Now, x.fare)
 	x.trains.Follow(s.Now, home.topic(), x.fare)
 	s.weighDirect()
@@ -98,6 +103,9 @@ func (s *Seats) weigh() {
 		f := x.Compare(s.Now, y.topic(), home.topic(), x.fare)
 		if f.Due != 0 {
 			s.Reached(f.Due)
+		}
+		if y == s.move.from && f.AsOf < s.move.made && f.Longer < 0 { // whatever made the call leave it is newer than that
+			f = survey.Finding{Hints: survey.Probes}
 		}
 		if !y.gauges() || !home.gauges() {
 			f.Lacks = min(f.Lacks, survey.Probes)
@@ -184,10 +192,11 @@ func (s *Seats) explore(send func(wire.Datagram)) {
 		need = survey.Gauges
 	}
 	at, size := x.pace.Next(x.fare, need)
-	if size > 0 && x.Crowded(s.Now, s.order[0].topic()) { // the bottleneck is no route's, and Gauges would only add to it
+	if alone := len(prospects) == 0 && x.fare.Trip == 0; alone || !s.Reached(at) || !s.mayAsk() {
 		return
 	}
-	if alone := len(prospects) == 0 && x.fare.Trip == 0; alone || !s.Reached(at) || !s.mayAsk() {
+	// Behind a queue in the access link the bottleneck is no route's, and only Probes that something hints at are worth adding to it.
+	if cheap := need == survey.Probes && size == 0; !s.Reached(x.began+guessedFor) || !cheap && x.Crowded(s.Now, s.order[0].topic()) {
 		return
 	}
 	slices.SortStableFunc(prospects, func(a, b prospect) int {

@@ -51,6 +51,8 @@ type Finding struct {
 	Hints, Lacks Need
 	// Queued, unless it is 0, is when the newest round was sent, in which the home's route had a queue of its own. That is a reason to gauge any relay.
 	Queued time.Duration
+	// AsOf is when the newest round was sent that both relays answered.
+	AsOf time.Duration
 	// Due, unless it is 0, is when a reply that is awaited will count as missed.
 	Due time.Duration
 }
@@ -105,7 +107,7 @@ func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Fi
 		}
 		switch {
 		case ours.answered() && theirs.answered():
-			t.rounds++
+			t.rounds, f.AsOf = t.rounds+1, max(f.AsOf, ours.sent)
 			t.addDelay(ours, theirs, nearest, farther)
 			t.addRates(ours, theirs)
 		case ours.answered() && s.missed(now, ours, nearest, -farther, &f.Due):
@@ -117,7 +119,8 @@ func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Fi
 		ours, theirs = nil, nil
 	}
 	if fare.Reliable {
-		return s.compareReliable(now, y, home, &t, fare)
+		s.findReliable(now, y, home, &t, fare, &f)
+		return f
 	}
 	t.findDelay(&f)
 	t.findLoss(&f, fare)

@@ -82,7 +82,7 @@ func (p *Pace) Next(f Fare, need Need) (at time.Duration, size int) {
 	if need == Gauges {
 		gauges = max(p.probed+quickGap, p.gauged+f.takes(gauge, quickShare))
 	}
-	if need != Nothing || p.owed > 0 {
+	if need != Nothing || p.owed > 0 && !f.scarce() {
 		probes = p.probed + max(quickGap, f.takes(0, quickShare))
 	}
 	if gauges <= probes || need == Gauges {

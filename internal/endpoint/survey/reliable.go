@@ -20,10 +20,10 @@ const (
 	slowBy     = 300 * time.Millisecond
 )
 
-// compareReliable is Compare over TCP, given the rounds that the two relays shared.
-func (s *Survey) compareReliable(now time.Duration, y, home wire.Topic, shared *tally, fare Fare) Finding {
+// findReliable does for Compare over TCP, given the rounds that the two relays shared.
+func (s *Survey) findReliable(now time.Duration, y, home wire.Topic, shared *tally, fare Fare, f *Finding) {
 	nearest, homeNearest := s.least(y), s.least(home)
-	f := Finding{Known: nearest != 0 && homeNearest != 0, Longer: nearest - homeNearest}
+	f.Known, f.Longer, f.Due = nearest != 0 && homeNearest != 0, nearest-homeNearest, 0
 	if longer := shared.longer.newest(slowRounds); len(longer) > 0 && slices.Max(longer) < f.Longer-slowBy {
 		if f.Hints = Probes; len(longer) == slowRounds {
 			f.Longer, f.Hints = slices.Max(longer), Nothing
@@ -59,5 +59,4 @@ func (s *Survey) compareReliable(now time.Duration, y, home wire.Topic, shared *
 			f.Thinner, f.Rate[way] = min(f.Thinner, -gain), rate/reliableWider
 		}
 	}
-	return f
 }
