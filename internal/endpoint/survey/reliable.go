@@ -48,6 +48,9 @@ func (s *Survey) findReliable(now time.Duration, y, home wire.Topic, shared *tal
 		shown, found := rates[way].newest(mostRounds), fare.Rate[way]
 		slices.Sort(shown)
 		if len(shown) == 0 || found == 0 {
+			if fare.thin(way) >= leastPoliced && !fare.scarce() { // nothing else would hint at it
+				f.Hints = Gauges
+			}
 			continue
 		}
 		rate := shown[min(1, len(shown)-1)]
