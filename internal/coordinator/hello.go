@@ -65,8 +65,8 @@ func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 		return meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: meet.Removed}, nil
 	case h.Watch != 0:
 		return s.watch(w, r, g.Who, h)
-	case !h.Features.Has(claims.Needs) && !h.Trial:
-		return nil, refuse(http.StatusForbidden, "forbidden", "the token has direct set to false, and this client is too old to obey that")
+	case !h.Features.Has(claims.Needs) && !h.Trial && !h.Left:
+		return nil, refuse(http.StatusForbidden, "forbidden", "this client is too old to obey its token's direct or relay_regions: it lacks %v", claims.Needs&^h.Features)
 	}
 	welcome, err := s.cell.Greet(r.Context(), g, httpLine{s, r, claims, h.Stay})
 	if err == cell.ErrPassOn {
@@ -97,7 +97,7 @@ func fromPage(r *http.Request) bool { return r.Header.Get("Origin") != "" }
 
 func (s *server) callerOf(c auth.Claims) registrar.Caller {
 	epoch := time.Unix(0, 0)
-	who := registrar.Caller{Call: c.Call, Party: c.Party, Issued: c.Issued.Sub(epoch), Signer: c.Signer, Profile: c.Profile}
+	who := registrar.Caller{Call: c.Call, Party: c.Party, Issued: c.Issued.Sub(epoch), Signer: c.Signer, Profile: c.Profile, Regions: c.Regions}
 	who.Expires = min(c.Expires.Sub(epoch), who.Issued+s.cell.TokenLife()) // or its certificate and ticket would outlast the memory of its removal
 	if !c.Since.IsZero() {
 		who.Since = max(c.Since.Sub(epoch), time.Second)

@@ -27,15 +27,15 @@ func (d *Registrar) defersExtra(now time.Duration, who Caller) error {
 		return nil
 	} else if !d.roster.TakesExtra(who.Call) {
 		return roster.ErrNoExtraYet
-	} else if _, some := d.Outlook(now, "").Offering(feature.ExtraPlaces); !some {
+	} else if _, some := d.Outlook(now, "", who.Regions).Offering(feature.ExtraPlaces); !some {
 		return ErrNoRelayForExtra
 	}
 	return nil
 }
 
 // outlookOf has the relays that can seat all of a call's parties.
-func (d *Registrar) outlookOf(now time.Duration, c *call) *table.Outlook {
-	all := d.Outlook(now, c.region())
+func (d *Registrar) outlookOf(now time.Duration, who Caller, c *call) *table.Outlook {
+	all := d.Outlook(now, c.region(), who.Regions)
 	if c.find(func(m *member) bool { return m.Slot.Extra() && m.left == 0 }) == nil {
 		return all
 	} else if able, some := all.Offering(feature.ExtraPlaces); some {

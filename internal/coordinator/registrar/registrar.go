@@ -80,6 +80,7 @@ type Caller struct {
 	// Signer is the fingerprint of the backend's key that signed it.
 	Signer  string
 	Profile meet.Profile
+	Regions table.Regions
 }
 
 func (c Caller) certificate(h meet.Hello) meet.Certificate {
@@ -343,7 +344,8 @@ func (d *Registrar) Welcome(now time.Duration, who Caller, h meet.Hello) meet.We
 	} else if m.left == 0 && d.renewalDue(now, who, h) {
 		w.Renewal = d.renew(now, who, h, m.Place)
 	}
-	w.Notes, w.Relays = c.notesFor(now, m), d.outlookOf(now, c).ShortList(w.Seat)
+	w.Notes, w.Relays = c.notesFor(now, m), d.outlookOf(now, who, c).ShortList(w.Seat)
+	w.OnlyRelays = d.onlyRelays(now, who, c.region())
 	w.Partial = w.Partial || !slices.ContainsFunc(w.Relays, func(e table.Entry) bool { return e.Health > 0 })
 	if len(d.roster.Removals(who.Call))+len(w.Revoked) == 0 { // greetings need no proofs yet
 		for i := range w.Notes {
@@ -368,7 +370,7 @@ func (d *Registrar) trial(now time.Duration, who Caller, h meet.Hello) meet.Welc
 		region = cmp.Or(c.region(), region)
 	}
 	who.Call += "/trial" // which no token can name
-	w := meet.Welcome{Trial: true, Seat: d.Seat(who.Call), Relays: d.Outlook(now, region).ShortList(seat)}
+	w := meet.Welcome{Trial: true, Seat: d.Seat(who.Call), Relays: d.Outlook(now, region, who.Regions).ShortList(seat)}
 	w.Ticket, w.Secret = d.ticket(who, meet.Hello{}, roster.Place{}, who.Expires)
 	if h.Scout {
 		w.Relays = table.Rank(seat, w.Relays, table.NewCall)
@@ -402,9 +404,9 @@ func Alias(secret []byte, call string) string {
 	return hex.EncodeToString(derive(secret, "alias", call)[:6])
 }
 
-// Outlook returns the fleet as seen from a region.
-func (d *Registrar) Outlook(now time.Duration, region string) *table.Outlook {
-	return d.config.Relays.Outlook(now, region)
+// Outlook returns the fleet as seen from a region, or the part of it that is in some.
+func (d *Registrar) Outlook(now time.Duration, region string, only table.Regions) *table.Outlook {
+	return d.config.Relays.Outlook(now, region, only)
 }
 
 func derive(secret []byte, purpose, call string) []byte {

@@ -2,6 +2,7 @@
 package relays
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -21,16 +22,21 @@ type Table struct {
 
 	mu       sync.Mutex
 	table    table.Table
-	outlooks map[string]*table.Outlook
+	outlooks map[viewpoint]*table.Outlook
 	// stale is when the outlooks must be made anew.
 	stale time.Duration
 	// listed is the relays that the outlooks know of.
 	listed map[string]bool
 }
 
+type viewpoint struct {
+	from string
+	only table.Regions
+}
+
 // New returns a Table with no relay. With no distances, all other regions count as equally near.
 func New(distances table.Distances) *Table {
-	return &Table{distances: distances, outlooks: map[string]*table.Outlook{}}
+	return &Table{distances: distances, outlooks: map[viewpoint]*table.Outlook{}}
 }
 
 // Put takes the state of a relay, which must have proved that it is e.ID.
@@ -71,23 +77,24 @@ func (t *Table) Entries(now time.Duration) []table.Entry {
 	return t.table.Entries(now)
 }
 
-// Outlook returns the fleet as seen from a region.
-func (t *Table) Outlook(now time.Duration, region string) *table.Outlook {
+// Outlook returns the fleet as seen from a region, or the part of it that is in some.
+func (t *Table) Outlook(now time.Duration, region string, only table.Regions) *table.Outlook {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now >= t.stale || len(t.outlooks) >= maxOutlooks {
 		clear(t.outlooks)
 		t.stale = now + outlookLife
 	}
-	o := t.outlooks[region]
+	o := t.outlooks[viewpoint{region, only}]
 	if o == nil {
 		entries := t.table.Entries(now)
 		t.listed = make(map[string]bool, len(entries))
 		for _, e := range entries {
 			t.listed[e.ID] = true
 		}
+		entries = slices.DeleteFunc(entries, func(e table.Entry) bool { return !only.Allow(e.Region) })
 		o = table.NewOutlook(entries, region, t.distances)
-		t.outlooks[region] = o
+		t.outlooks[viewpoint{region, only}] = o
 	}
 	return o
 }

@@ -29,6 +29,8 @@ const (
 	Window
 	// RelayedOnly has a party tell the others no address, and take no direct path. It offers this only while it does so, as when its token says to.
 	RelayedOnly
+	// Regions has a party use no relay but those that a Welcome allows, if it names any. It asks nothing of relays or peers.
+	Regions
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -46,9 +48,9 @@ const Default Set = 0
 // Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
 // So does ExtraPlaces, which a real relay offers too. See journal/extra-places.md.
-const Live = Blur | ExtraPlaces
+const Live = Regions | Blur | ExtraPlaces
 
-var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window", "relayed-only"}
+var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window", "relayed-only", "regions"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }

@@ -11,8 +11,12 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/feature"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -64,4 +68,33 @@ func TestPartiesTalkAreRemovedAndReportThroughTheWrongCells(t *testing.T) {
 	if files, _ := filepath.Glob(backup + "*"); len(files) != 3 {
 		t.Errorf("backed up to %v", files)
 	}
+}
+
+func TestATokenThatNamesRegionsGivesOnlyTheirRelaysAndOnlyToAPartyThatObeys(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, ctx := localtest.Start(t, "a"), limited(t)
+	addr := cluster.Coordinators[0].Addr
+	sign := func(party string, regions ...string) string {
+		token, err := cluster.Keys.Sign(backend.Claims{Call: callName(t), RelayRegions: regions}, party, time.Now(), time.Hour)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return token
+	}
+	if _, err := cluster.Client.Hello(ctx, addr, sign("old", "test"), meet.Hello{Stay: 1}); !client.Final(err) {
+		t.Errorf("a party that knows nothing of the claim got %v", err)
+	}
+	if w, err := cluster.Client.Hello(ctx, addr, sign("scout", "elsewhere"), meet.Hello{Trial: true}); err != nil || len(w.Relays) > 0 {
+		t.Errorf("a trial is given %+v: %v", w.Relays, err)
+	}
+	var w meet.Welcome
+	for token := sign("far", "elsewhere"); w.Place == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		w, _ = cluster.Client.Hello(ctx, addr, token, meet.Hello{Stay: 2, Features: feature.Regions})
+	}
+	if len(w.Relays) > 0 || w.OnlyRelays == nil || len(w.OnlyRelays) > 0 {
+		t.Errorf("a party whose region has none is given %+v, and may use %#v", w.Relays, w.OnlyRelays)
+	}
+	caller{name: "anna", token: sign("anna", "test")}.join(t, cluster)
+	watch(t, caller{name: "bob", token: sign("bob", "elsewhere", "test")}.join(t, cluster)).video(5)
 }
