@@ -38,7 +38,7 @@ A party offers its set after its Join, and the relay's Admit has those that both
 | **Cells** | None for parties and relays: any coordinator answers for any call. A Welcome may name the cell's members, and a Notice that a relay is cut off speaks of the call's own cell. | All coordinators are upgraded before a map is added. |
 | **Direct paths** | The token's `direct`, which each party obeys for itself, so no certificate needs it. A Hello offers `relayed-only` while its party does. Pages trade invitations as record 12 of their channel, and a relay answers plain STUN. | An older page ignores the invitation. A party that cannot obey a ban is refused, though not by an older coordinator. An older relay tells no address, so only pages on one network meet. |
 
-Ceilings and the mark are in the codecs. [Eight places](extra-places.md) are built. Cells and the claim are only reserved.
+Ceilings and the mark are in the codecs. [Eight places](extra-places.md) are built. So are [cells](cells.md), with the bit `regions` for a token's `relay_regions`. No Welcome names a cell's members.
 
 ## Why the mark is a bit, and not a type
 
