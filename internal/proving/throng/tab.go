@@ -18,11 +18,12 @@ import (
 
 // These are the page's, from clients/web/src.
 const (
-	warmEvery              = 8 * time.Second
-	promptWithin, heldWith = 5 * time.Second, 25 * time.Second
-	submitWithin           = 20 * time.Second
-	submitHedge            = 1500 * time.Millisecond
-	firstResubmit, lastOne = 100 * time.Millisecond, 3 * time.Second
+	warmEvery                   = 8 * time.Second
+	warmHeadStart, warmNext     = 250 * time.Millisecond, 100 * time.Millisecond
+	promptWithin, heldWithin    = 5 * time.Second, 25 * time.Second
+	submitWithin                = 20 * time.Second
+	submitHedge                 = 1500 * time.Millisecond
+	firstResubmit, lastResubmit = 100 * time.Millisecond, 3 * time.Second
 )
 
 // A tab is to the coordinators what a browser's is. It has one connection to each, which all its requests share and only the coordinator closes.
@@ -77,7 +78,7 @@ func asPage(ctx context.Context) context.Context { return client.AsPage(ctx, "ht
 func (t *tab) hello(ctx context.Context, to int, h meet.Hello) (w meet.Welcome, _ error) {
 	within := promptWithin
 	if h.Wait {
-		within = heldWith
+		within = heldWithin
 	}
 	err := t.fetch(ctx, within, to, "/v1/hello", &t.origins[to].allowed, func(ctx context.Context, addr string) (err error) {
 		w, err = t.client.Hello(ctx, addr, t.token, h)
@@ -92,18 +93,31 @@ func (t *tab) checkToken(ctx context.Context, to int) error {
 	})
 }
 
-// preview returns once the page's person has looked at it for so long. Meanwhile the page keeps its connections warm.
+// preview returns once the page's person has looked at it for so long. Meanwhile the page keeps a connection warm.
 func (t *tab) preview(ctx context.Context, lasts time.Duration) {
-	for over := time.Now().Add(lasts); ; {
-		var answered atomic.Bool
-		for to := range t.origins {
-			go func() {
-				if t.checkToken(ctx, to) == nil && !answered.Swap(true) {
-					t.nearest.Store(int32(to))
-				}
-			}()
+	over := time.Now().Add(lasts)
+	for more := true; more; more = wait.For(ctx, min(time.Until(over), warmEvery)) && time.Until(over) > 0 {
+		go t.warm(ctx, over)
+	}
+}
+
+// warm asks one coordinator after another until any has answered, or the page dials.
+func (t *tab) warm(ctx context.Context, dials time.Time) {
+	var answered atomic.Bool
+	first, patience := int(t.nearest.Load()), warmHeadStart
+	for n := range t.origins {
+		to, done := (first+n)%len(t.origins), make(chan struct{})
+		go func() {
+			defer close(done)
+			if t.checkToken(ctx, to) == nil && !answered.Swap(true) && time.Now().Before(dials) {
+				t.nearest.Store(int32(to))
+			}
+		}()
+		select {
+		case <-done:
+		case <-time.After(patience):
 		}
-		if !wait.For(ctx, min(time.Until(over), warmEvery)) || time.Until(over) <= 0 {
+		if patience = warmNext; answered.Load() || time.Now().After(dials) {
 			return
 		}
 	}
@@ -114,7 +128,7 @@ func (t *tab) deliver(ctx context.Context, token string, r report.Report) error 
 	ctx, stored := context.WithCancelCause(ctx)
 	defer stored(nil)
 	errStored := errors.New("stored")
-	allowed, first := make([]atomic.Bool, len(t.origins)), rand.IntN(len(t.origins))
+	allowed, first := make([]atomic.Bool, len(t.origins)), int(t.nearest.Load())
 	for turn := 0; ctx.Err() == nil; turn++ {
 		to, failed := (first+turn)%len(t.origins), make(chan error, 1)
 		go func() {
@@ -136,7 +150,7 @@ func (t *tab) deliver(ctx context.Context, token string, r report.Report) error 
 		case <-time.After(submitHedge):
 		case <-ctx.Done():
 		}
-		backoff := min(firstResubmit<<min(turn/2, 5), lastOne)
+		backoff := min(firstResubmit<<min(turn/2, 5), lastResubmit)
 		wait.For(ctx, max(backoff/2+rand.N(backoff), hint))
 	}
 	if err := context.Cause(ctx); err != errStored {
