@@ -143,7 +143,7 @@ func TestAPartyWatchesWhileItGetsNoDigests(t *testing.T) {
 		t.Errorf("it has said %d Hellos, and is calm: %v", in[0].hellos, in[0].Hello().Calm)
 	}
 	w.digest, in[0].hellos = nil, 0
-	w.run(meet.MaxWait + 2*time.Second)
+	w.run(2 * time.Second)
 	w.silent(in[0])
 }
 

@@ -56,7 +56,7 @@ func (m *Members) Hello() meet.Hello {
 		Leaving: m.owner.Progress().HungUp, Left: m.owner.Progress().Reported, Timed: m.c.Leaps,
 		Note: note, Seen: m.notes.seen, Removals: m.trust.Sums(), Wait: (wait || listens) && !over,
 		Broadcast: m.CheckIns.Broadcast, WaitAtAll: listens,
-		Features: m.c.Features & (feature.Calm | feature.Regions | feature.ExtraPlaces | feature.RelayedOnly), Calm: m.CheckIns.Calm(m.owner.Progress().Polled), Excuse: m.CheckIns.Excuse(),
+		Features: m.c.Features & (feature.Calm | feature.Regions | feature.ExtraPlaces | feature.RelayedOnly), Calm: m.CheckIns.Calm(), Lapse: m.CheckIns.Lapse(),
 	}
 	for slot, p := range m.Slots {
 		if p != nil && p.Holder != 0 {

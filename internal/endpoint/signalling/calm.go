@@ -11,7 +11,7 @@ import (
 
 // A party is covered while it has the coordinators' recent word that its call has no removal which it lacks. A Welcome is such a word, and so is
 // a digest from any relay. A covered party neither watches nor checks in. One whose cover runs out says Hello, and if that
-// happens again it watches as any other party does, until the digests have long been steady.
+// happens again before the next digest it watches, as any other party does.
 
 const (
 	// coverFor leaves a handshake and a request their time, in the 2 s within which a removal must take effect.
@@ -21,8 +21,8 @@ const (
 	leastTryGap, mostTryGap = 150 * time.Millisecond, 400 * time.Millisecond
 	// lapsedTryGap is for one that has lost its cover, and relies on the coordinators meanwhile.
 	lapsedTryGap = 700 * time.Millisecond
-	// steadyFor without a lapse ends a watch, whose handshake a bad link would otherwise pay again and again.
-	steadyFor = meet.MaxWait
+	// A Hello that is only for a lapse, and has failed, waits twice as long as it has so far, within these, and up to as long again.
+	leastLapseRetry, mostLapseRetry = 2 * time.Second, 15 * time.Second
 	// excusedWithin is well inside the minute for which a digest lists a removal. After a shorter lapse, a digest does as well as a Welcome.
 	excusedWithin = 45 * time.Second
 )
@@ -37,11 +37,12 @@ type cover struct {
 	// dated is when the newest word was given. newest is the date of the last digest that was checked, and era is its era.
 	dated, newest time.Duration
 	era           uint32
-	// steady says that it has not lapsed since its last digest. It last did at lapsedAt, and it watches before watchUntil.
-	steady               bool
-	lapsedAt, watchUntil time.Duration
-	// lapse has the versions that were only for that. excuse is the same, once they need no answer.
-	lapse, excuse meet.Excuse
+	// steady says that it has not lapsed since its last digest. It last did at lapsedAt.
+	steady, watching bool
+	lapsedAt         time.Duration
+	// lapse is the last Hello that was for that. unanswered says that neither a Welcome nor a digest has followed it.
+	lapse      meet.Lapse
+	unanswered bool
 	// owed says that the next check-in must not be skipped.
 	owed bool
 	// asked is the greatest version in a digest that has drawn a Hello.
@@ -64,20 +65,20 @@ func (k *cover) refreshAt() time.Duration {
 func (k *cover) digested(now time.Duration) bool { return k.steady && k.covers(now) }
 
 // Calm reports whether the party can do without a watch. One that has lapsed waits for its Hello's answer first.
-func (c *CheckIns) Calm(now time.Duration) bool {
-	return c.cover.offered() && now >= c.cover.watchUntil
+func (c *CheckIns) Calm() bool {
+	return c.cover.offered() && !c.cover.watching
 }
 
-// Excuse is the Hello's.
-func (c *CheckIns) Excuse() meet.Excuse { return c.cover.excuse }
+// Lapse is the Hello's.
+func (c *CheckIns) Lapse() meet.Lapse { return c.cover.lapse }
 
 // Welcomed takes a Welcome that tells of the party's place, once its removals have taken effect.
 func (c *CheckIns) Welcomed(now time.Duration, w meet.Welcome) {
 	k, terms := &c.cover, w.Calm
-	answersLapse := k.lapse.To != 0 && w.Answers >= k.lapse.To
+	answersLapse := k.unanswered && w.Answers >= k.lapse.Version
 	if terms.DateUs == 0 {
 		if answersLapse { // that coordinator signs no digests
-			k.lapse, k.watchUntil = meet.Excuse{}, never
+			k.watching = true
 		}
 		return
 	}
@@ -88,7 +89,7 @@ func (c *CheckIns) Welcomed(now time.Duration, w meet.Welcome) {
 		terms.Knows = max(terms.Knows, k.terms.Knows)
 	}
 	if answersLapse { // which a clock's drift or step may have caused
-		k.ahead, k.newest, k.lapse = ahead, 0, meet.Excuse{}
+		k.ahead, k.newest, k.unanswered = ahead, 0, false
 	}
 	k.ahead = max(k.ahead, ahead)
 	k.dated = max(k.dated, now+ahead-k.ahead)
@@ -126,17 +127,10 @@ func (k *cover) tryAt(now time.Duration) time.Duration {
 
 // lapsed is told whenever the party is not covered.
 func (c *CheckIns) lapsed(now time.Duration) {
-	k := &c.cover
-	if k.lapse.To != 0 || k.watchUntil == never {
-		return
-	}
-	watching := now < k.watchUntil
-	if again := k.lapsedAt != 0 && now < k.lapsedAt+steadyFor; again || watching || !k.steady {
-		k.watchUntil = never
-	}
-	if k.steady, k.lapsedAt = false, now; !watching { // a watch would have been answered
-		k.lapse = meet.Excuse{From: c.Version, To: c.Version + 1}
+	if k := &c.cover; !k.unanswered && !k.watching {
 		c.Ask()
+		k.watching, k.steady = !k.steady, false
+		k.lapsedAt, k.lapse, k.unanswered = now, meet.Lapse{Version: c.Version}, true
 	}
 }
 
@@ -165,19 +159,38 @@ func (c *CheckIns) TakeDigest(now time.Duration, signer []byte, seat uint32, sli
 	if k.dated = max(k.dated, head.Date-k.ahead); now >= head.Date-k.ahead+coverFor {
 		return
 	}
-	if k.steady = true; now < k.refreshAt() {
+	if k.steady, k.watching = true, false; now < k.refreshAt() {
 		k.tries = 0
 	}
-	if k.lapse.To != 0 && now < k.lapsedAt+excusedWithin {
-		k.excuse, k.lapse, k.owed = k.lapse, meet.Excuse{}, true
+	if k.unanswered && now < k.lapsedAt+excusedWithin {
+		k.lapse.Excused, k.owed = true, true
+	} else if k.unanswered {
+		c.AskSoon(now)
 	}
-	if k.watchUntil == never {
-		k.watchUntil = now + steadyFor
-	}
+	k.unanswered = false
 }
 
 // skipsCheckIn reports whether a Hello could tell the party nothing new.
 func (k *cover) skipsCheckIn(now time.Duration) bool {
 	current := k.era == k.terms.Era && now < k.until
 	return current && k.digested(now) && !k.owed
+}
+
+// excuse stops asking for what a digest has told. After an outage, the parties that are still asking would be a herd.
+func (g *Greeter) excuse(l meet.Lapse) {
+	if l.Excused && g.told+1 == l.Version {
+		g.told, g.hedging, g.engaged = l.Version, false, 1
+		g.order[0].has = max(g.order[0].has, l.Version)
+	}
+}
+
+// onlyLapsed reports whether the party has nothing to say but that its digests have stopped.
+// If the coordinators have gone, a digest will tell of their return, at no cost to them.
+func (g *Greeter) onlyLapsed() bool {
+	return g.last.version == g.last.lapse.Version && g.told+1 == g.last.version
+}
+
+func (g *Greeter) lapseRetry(now time.Duration) time.Duration {
+	wait := min(max(2*(now-g.unansweredAt), leastLapseRetry), mostLapseRetry)
+	return now + wait + upTo(g.config.Rand, wait)
 }

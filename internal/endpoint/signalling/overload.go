@@ -25,7 +25,9 @@ func (g *Greeter) Refused(now time.Duration, r *Request, hint, comeBack time.Dur
 	// On a connection that is still open it was the Hello that was refused, and that says for itself whether it has a place.
 	asNewcomer := r.Hello.Place == nil || !r.conn.placed && r.conn.spoiled
 	retry := &r.line.retries[r.kind]
-	retry.at, r.line.parked = now+min(comeBack, longestComeBack), asNewcomer
+	if r.line.parked = asNewcomer; !retry.idle {
+		retry.at = now + min(comeBack, longestComeBack)
+	}
 	if r.line.parked && r.kind == ask {
 		g.takeTurns(r.line, retry.at)
 	}

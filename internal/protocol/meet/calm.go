@@ -23,5 +23,8 @@ type Calm struct {
 	Sign uint64 `json:"sign,string"`
 }
 
-// An Excuse says that the versions of a Hello after From and up to To need no answer any more.
-type Excuse struct{ From, To uint64 }
+// A Lapse is a Note.Version that was made only because the digests had stopped. It is Excused, and needs no answer, once they are back.
+type Lapse struct {
+	Version uint64
+	Excused bool
+}
