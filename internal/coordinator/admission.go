@@ -64,9 +64,9 @@ func rankOf(v *visit, h meet.Hello) admission.Rank {
 func handshakeRank(p client.Purpose, unmarked admission.Rank) admission.Rank {
 	switch {
 	case p.Placed:
-		return admission.UnderWay
+		return admission.Returning
 	case p.Report:
-		return admission.Report
+		return admission.Filing
 	case p.Hello:
 		return admission.Newcomer
 	}
@@ -116,8 +116,10 @@ func (s *server) jam() error {
 	if waited := s.cell.Backlog().Oldest; waited > jammedAfter {
 		return fmt.Errorf("this coordinator is jammed: a party has waited %v for its roster", waited.Round(time.Second))
 	}
-	if max(s.queue.Status(admission.Urgent).Overrun, s.queue.Status(admission.UnderWay).Overrun) > refusingFor {
-		return errors.New("this coordinator is jammed: it has too much to do even for the calls under way")
+	for rank := range admission.Report {
+		if s.queue.Status(rank).Overrun > refusingFor {
+			return errors.New("this coordinator is jammed: it has too much to do even for the calls under way")
+		}
 	}
 	return nil
 }

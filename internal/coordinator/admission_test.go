@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,11 +60,8 @@ func idleQueue() *admission.Queue {
 func TestAHelloDoesNotWaitBehindAHerdsHandshakes(t *testing.T) {
 	requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
 	s := &server{cell: new(cell.Cell), listener: newListener(64), queue: idleQueue(), metrics: &metrics{requests: requests}}
-	ours, theirs := net.Pipe()
-	defer ours.Close()
-	go tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: []string{client.HelloProtocol}}).Handshake()
 	ctx := s.listener.enter(t.Context(), &connFrom{})
-	tls.Server(ours, &tls.Config{GetConfigForClient: s.handshakes(admission.Urgent)}).HandshakeContext(ctx) // it has its turn, and then no certificate
+	must(t, shakeHands(ctx, s, client.HelloProtocol))
 	v := visitOf(ctx)
 	var got []admission.Rank
 	for _, h := range []meet.Hello{{Trial: true, Scout: true}, {}, {}, {Place: []byte("place")}, {Left: true}} {
@@ -72,6 +71,56 @@ func TestAHelloDoesNotWaitBehindAHerdsHandshakes(t *testing.T) {
 	if want := []admission.Rank{admission.Newcomer, admission.UnderWay, admission.Newcomer, admission.UnderWay, admission.UnderWay}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+// After an outage, every party that had something to say comes at once. One that is refused closes its connection.
+func TestAHerdThatReturnsSpendsNoHandshakeInVain(t *testing.T) {
+	for protocol, rank := range map[string]admission.Rank{"placed": admission.UnderWay, "harborline-report": admission.Report} {
+		synctest.Test(t, func(t *testing.T) {
+			const herd, round = 300, 10 * time.Millisecond
+			requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
+			s := &server{listener: newListener(4 * herd), metrics: &metrics{requests: requests}}
+			s.queue = admission.New(admission.Config{Turns: 1, Round: func(admission.Rank, bool) { time.Sleep(round) }})
+			var handshakes atomic.Int64
+			try := func(from netip.Addr) (comeBack time.Duration) {
+				ctx := context.WithValue(t.Context(), visitKey{}, &visit{from: from})
+				if refused, ok := shakeHands(ctx, s, protocol).(admission.Refusal); ok {
+					return refused.ComeBack
+				}
+				handshakes.Add(1)
+				time.Sleep(5 * round) // a round trip
+				if refused := s.awaitTurn(new(http.Request).WithContext(ctx), rank, 0); refused != nil {
+					return time.Duration(refused.ComeBackMs) * time.Millisecond
+				}
+				return 0
+			}
+			var parties sync.WaitGroup
+			began := time.Now()
+			for n := range herd {
+				parties.Go(func() {
+					from := netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)})
+					for wait := time.Duration(1+n) * round / 5; wait > 0; wait = try(from) {
+						time.Sleep(wait)
+					}
+				})
+			}
+			if parties.Wait(); handshakes.Load() != herd {
+				t.Errorf("%d of the rank %v took %d handshakes, and %v", herd, rank, handshakes.Load(), time.Since(began))
+			}
+		})
+	}
+}
+
+// shakeHands returns what came of a handshake's wait for its turn. It then finds no certificate.
+func shakeHands(ctx context.Context, s *server, protocol string) (err error) {
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: []string{protocol}, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
+	tls.Server(ours, &tls.Config{GetConfigForClient: func(h *tls.ClientHelloInfo) (*tls.Config, error) {
+		_, err = s.handshakes(admission.Urgent)(h)
+		return nil, err
+	}}).HandshakeContext(ctx)
+	return err
 }
 
 // stalled serves Hellos behind a queue whose one turn lasts until the test ends.
@@ -137,9 +186,9 @@ func TestACoordinatorWhoseLockIsJammedIsNotReady(t *testing.T) {
 	must(t, s.jam())
 }
 
-// Neither rank needs a token to be claimed.
+// None of these ranks needs a token to be claimed.
 func TestOneAddressCannotMakeACoordinatorUnreadyThoughManyCan(t *testing.T) {
-	for _, rank := range []admission.Rank{admission.Urgent, admission.UnderWay} {
+	for _, rank := range []admission.Rank{admission.Urgent, admission.UnderWay, admission.Returning} {
 		for addresses, jammed := range map[int]bool{1: false, 200: true} {
 			synctest.Test(t, func(t *testing.T) {
 				const round = 10 * time.Millisecond

@@ -16,14 +16,17 @@ import (
 // A Rank says how much a request matters. The first matter most.
 type Rank int
 
-// The ranks.
+// The ranks. A handshake ranks below the request that follows it. In one line a herd's handshakes would push out each other's
+// requests, and then have to be made again.
 const (
 	// Urgent is a removal, or a handshake that may be a coordinator's, a relay's or a backend's.
 	Urgent Rank = iota
-	// UnderWay is a party that has a place.
+	// UnderWay is a Hello of a party that has a place, and Returning is its handshake.
 	UnderWay
-	// Report is the filing or the reading of one call's.
+	Returning
+	// Report is the filing or the reading of one call's, and Filing is the handshake of a party that has one.
 	Report
+	Filing
 	// Unsorted is a page's handshake, which cannot say what it is for.
 	Unsorted
 	// Newcomer is a party that has no place yet.
@@ -35,7 +38,7 @@ const (
 )
 
 func (r Rank) String() string {
-	return [Ranks]string{"urgent", "under_way", "report", "unsorted", "newcomer", "listing"}[r]
+	return [Ranks]string{"urgent", "under_way", "returning", "report", "filing", "unsorted", "newcomer", "listing"}[r]
 }
 
 const (

@@ -72,7 +72,7 @@ func TestTheRanksAreServedInOrder(t *testing.T) {
 		for rank := admission.Ranks - 1; rank >= 0; rank-- {
 			r.ask(background, rank.String(), admission.Request{Rank: rank})
 		}
-		if got := r.order(); got != "first first urgent under_way report unsorted newcomer listing" {
+		if got := r.order(); got != "first first urgent under_way returning report filing unsorted newcomer listing" {
 			t.Error(got)
 		}
 	})
