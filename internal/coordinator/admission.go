@@ -46,10 +46,23 @@ func (s *server) awaitTurn(r *http.Request, rank admission.Rank, waited time.Dur
 		return nil
 	}
 	refused := busy()
-	if turnedAway, ok := err.(admission.Refusal); ok {
+	if turnedAway, ok := err.(admission.Refusal); ok && s.paces(rank) {
 		refused.ComeBackMs = int(turnedAway.ComeBack.Milliseconds())
 	}
 	return refused
+}
+
+// paces reports whether to say when to come back. A newcomer then asks no other coordinator, so it is not told while another has room.
+func (s *server) paces(rank admission.Rank) bool {
+	return rank != admission.Newcomer || !s.cell.AnotherHasRoom()
+}
+
+// awaitSpareTurn is for a request that only saves its party some time. It is refused at once while others queue, and takes no newcomer's place.
+func (s *server) awaitSpareTurn(r *http.Request) *refusal {
+	if s.queue.Status(admission.Newcomer).Refusing > 0 {
+		return busy()
+	}
+	return s.awaitTurn(r, admission.Newcomer, 0)
 }
 
 // rankOf takes a Hello's word for it. A newcomer whose handshake has had its turn as one does not wait again, or that work would be lost.
@@ -77,13 +90,14 @@ func handshakeRank(p client.Purpose, unmarked admission.Rank) admission.Rank {
 func (s *server) handshakes(unmarked admission.Rank) func(*tls.ClientHelloInfo) (*tls.Config, error) {
 	return func(h *tls.ClientHelloInfo) (*tls.Config, error) {
 		purpose := client.PurposeOf(h.SupportedProtos)
-		switch err := s.handshake(h, purpose, handshakeRank(purpose, unmarked)).(type) {
+		rank := handshakeRank(purpose, unmarked)
+		switch err := s.handshake(h, purpose, rank).(type) {
 		case nil:
 			s.metrics.requests.WithLabelValues("handshake", "ok").Inc()
 			return nil, nil
 		case admission.Refusal:
 			s.metrics.requests.WithLabelValues("handshake", "busy").Inc()
-			if purpose.HearsComeBack() {
+			if paced := s.paces(rank) && !purpose.Hedge; paced && purpose.HearsComeBack() {
 				h.Conn.Write(client.ComeBackAlert(err.ComeBack)) // the first bytes of a connection never wait
 				h.Conn.Close()
 			}

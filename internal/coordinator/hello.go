@@ -82,6 +82,9 @@ func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 
 // awaitHello returns when it is a Hello's turn, or refuses it.
 func (s *server) awaitHello(w http.ResponseWriter, r *http.Request, h meet.Hello) *refusal {
+	if h.Scout {
+		return s.awaitSpareTurn(r)
+	}
 	refused := s.awaitTurn(r, rankOf(visitOf(r.Context()), h), h.Waited())
 	if refused != nil && fromPage(r) && refused.ComeBackMs > int(muteAfter.Milliseconds()) { // a page cannot close its own
 		w.Header().Set("Connection", "close")

@@ -60,7 +60,7 @@ func (s *server) webRoutes() http.Handler {
 // checkToken says whether a token could join now, and changes nothing. A page asks while its person looks at the preview,
 // since its own clock may be wrong. It cannot ask for a former certificate, so the answer tells it which of its waiting reports are ours.
 func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	if refused := s.awaitTurn(r, admission.Newcomer, 0); refused != nil {
+	if refused := s.awaitSpareTurn(r); refused != nil {
 		return nil, refused
 	}
 	claims, err := s.claims(r)

@@ -19,7 +19,7 @@ export function firstOf(urls) {
 
 /**
  * Has a token checked, which opens a connection and gets the browser's leave to send it. That saves the first Hello two to four round trips.
- * It resolves to the answers of all that were asked, which is every coordinator if none takes the token.
+ * It resolves to the answers of all that were asked, which is every coordinator if none takes the token or is busy.
  * @param {string[]} urls
  * @param {string} token
  * @param {number} withinMs
@@ -29,12 +29,13 @@ export function firstOf(urls) {
  */
 export async function warm(urls, token, withinMs, wanted, learn) {
   const first = firstOf(urls), asked = [];
-  let quickest = Infinity;
-  for (let n = 0; n < urls.length && quickest == Infinity && (!n || wanted()); n++) {
+  let quickest = Infinity, busy = false;
+  for (let n = 0; n < urls.length && quickest == Infinity && (!n || wanted() && !busy); n++) {
     const url = urls[(first + n) % urls.length], began = performance.now();
     const answered = request('GET', `${url}/v1/hello`, token, null, {signal: AbortSignal.timeout(withinMs)}).then((/** @type {Answer} */ answer) => {
       const took = performance.now() - began;
       if (answer.text && took < quickest && wanted()) favoured = url;
+      busy ||= answer.reason == 'busy'; // the others will be too
       if (answer.text) quickest = Math.min(quickest, took);
       return answer;
     });

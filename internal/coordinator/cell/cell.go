@@ -45,6 +45,8 @@ type Config struct {
 	Date func() time.Time
 	// Whole is the history that this disk had all of, if it is the one that a change of size kept.
 	Whole time.Duration
+	// Busy, if set, says whether this member has more to do than it can. It is called only by Run.
+	Busy func() bool
 	// Skew is consensus.Config's.
 	Skew time.Duration
 	Log  *slog.Logger
@@ -82,6 +84,7 @@ type Cell struct {
 	joins ration.Rate[Holder]
 
 	watches udpWatches
+	spare   spare
 	removed func([]meet.Notification)
 	// queued says, for each coordinator, that the registrar has a batch for it.
 	queued []chan struct{}
@@ -110,7 +113,7 @@ func New(config Config) *Cell {
 		id: config.ID, peers: config.Peers, dir: config.Dir, keys: keys, tokenLife: config.TokenLife, skew: config.Skew, log: config.Log,
 		removed: config.Removed, born: time.Now(), date: config.Date, whole: config.Whole, held: map[place]*hold{}, vetted: make(chan struct{}),
 	}
-	if c.date == nil {
+	if c.spare.busy = config.Busy; c.date == nil {
 		c.date = time.Now
 	}
 	c.registrar = registrar.New(registrar.Config{

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -226,6 +227,7 @@ func (c *Cell) welcome(who registrar.Caller, h meet.Hello) (w meet.Welcome) {
 			w.WatchKey = c.registrar.WatchKey(who, w.Seat)
 		}
 	})
+	w.Seldom = h.Features.Has(feature.Calm)
 	return w
 }
 
@@ -252,5 +254,6 @@ func (c *Cell) displaced(who registrar.Caller, h meet.Hello) meet.Welcome {
 // Removals returns a Welcome with nothing but those of its call, if a Hello shows a place.
 func (c *Cell) Removals(who registrar.Caller, h meet.Hello) (w meet.Welcome, placed bool) {
 	c.forParty(func() { w, placed = c.registrar.Removals(who, h) })
+	w.Seldom = h.Features.Has(feature.Calm)
 	return w, placed
 }

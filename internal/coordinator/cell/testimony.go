@@ -18,18 +18,22 @@ const TestimonyPath = "testimony"
 type Testimony struct {
 	roster.Testimony
 	OldestKey uint8 `json:"oldest_key"`
+	// Room says that its coordinator is not busy.
+	Room bool `json:"room,omitempty"`
 }
 
 // A Receipt answers a Testimony.
 type Receipt struct {
 	roster.Receipt
 	OldestKey uint8 `json:"oldest_key"`
+	// Room says that of any other.
+	Room bool `json:"room,omitempty"`
 }
 
 // testify tells the leader what this coordinator has heard.
 func (c *Cell) testify(ctx context.Context) {
 	for wait.For(ctx, roster.TellEvery) {
-		t, r := Testimony{OldestKey: c.keys.Generations[0].ID}, Receipt{}
+		t, r := Testimony{OldestKey: c.keys.Generations[0].ID, Room: c.hasRoom()}, Receipt{}
 		c.With(func(d *registrar.Registrar, now time.Duration) { t.Testimony = d.Testify(now) })
 		var err error
 		switch leader, _ := c.group.Leader(); leader {
@@ -45,6 +49,7 @@ func (c *Cell) testify(ctx context.Context) {
 			cancel()
 		}
 		if err == nil {
+			c.noteRoom(&c.spare.heard, r.Room)
 			c.With(func(d *registrar.Registrar, now time.Duration) { d.Receive(now, r.Receipt) })
 		}
 	}
@@ -59,6 +64,7 @@ func (c *Cell) Hear(t Testimony) (r Receipt, err error) {
 	} else if t.From != c.id || len(c.peers) == 1 {
 		c.vet(t.OldestKey)
 	}
+	r.Room = c.roomBeside(t.From, t.Room)
 	r.OldestKey = c.keys.Generations[0].ID + uint8(c.keysAhead.Load())
 	return r, nil
 }

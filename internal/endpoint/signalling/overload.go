@@ -33,17 +33,22 @@ func (g *Greeter) Refused(now time.Duration, r *Request, hint, comeBack time.Dur
 	}
 }
 
-// takeTurns has a newcomer come back to only one of the coordinators that have turned it away: the next after the last to do so.
-// Each refusal is work, and they are all about as busy. The rest are asked only if that one gives no answer.
+// takeTurns has a newcomer come back to only one coordinator, since it is told when only if none has room. The rest are asked if that one gives no answer.
+// A page keeps to the one that it is connected to. Any other party goes to the next, so that the load evens out.
 func (g *Greeter) takeTurns(last *line, at time.Duration) {
-	network, from := slices.Index(last.to.lines, last), g.rank(last.to.index)
-	for n, first := 1, true; n <= len(g.order); n++ {
-		if l := g.order[(from+n)%len(g.order)].lines[network]; l.parked && first {
-			l.retries[ask].at, first = at, false
-		} else if l.parked {
-			l.retries[ask].at = at + busyPatience
+	network, next := slices.Index(last.to.lines, last), g.rank(last.to.index)
+	if !g.config.Page {
+		next = (next + 1) % len(g.order)
+	}
+	for rank, c := range g.order {
+		l := c.lines[network]
+		if l.letIn {
+			continue
+		} else if l.parked, l.retries[ask].at = true, at; rank != next {
+			l.retries[ask].at += busyPatience
 		}
 	}
+	g.engaged = max(g.engaged, next+1)
 }
 
 // unpark ends a wait that was set for a newcomer, once the party has a place. It then goes before them.

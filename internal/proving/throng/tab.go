@@ -109,7 +109,9 @@ func (t *tab) warm(ctx context.Context, dials time.Time) {
 		to, done := (first+n)%len(t.origins), make(chan struct{})
 		go func() {
 			defer close(done)
-			if t.checkToken(ctx, to) == nil && !answered.Swap(true) && time.Now().Before(dials) {
+			if err := t.checkToken(ctx, to); isBusy(err) {
+				answered.Store(true)
+			} else if err == nil && !answered.Swap(true) && time.Now().Before(dials) {
 				t.nearest.Store(int32(to))
 			}
 		}()
@@ -121,6 +123,11 @@ func (t *tab) warm(ctx context.Context, dials time.Time) {
 			return
 		}
 	}
+}
+
+func isBusy(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && refusal.Reason == "busy"
 }
 
 // deliver submits a report to one coordinator after another, until it is stored or ctx ends.
