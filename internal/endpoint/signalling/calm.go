@@ -194,3 +194,15 @@ func (g *Greeter) lapseRetry(now time.Duration) time.Duration {
 	wait := min(max(2*(now-g.unansweredAt), leastLapseRetry), mostLapseRetry)
 	return now + wait + upTo(g.config.Rand, wait)
 }
+
+// hedgeLapse asks the next coordinator at once only if the last has answered, and knows too little. A restart stops everyone's
+// digests together, and a browser goes on with a connection that the page has given up, so each hedge would be a herd of handshakes.
+func (t turn) hedgeLapse() {
+	if t.unansweredAt == t.now {
+		t.lapseHedgeAt = t.lapseRetry(t.now)
+	}
+	if t.engaged < len(t.order) && (t.order[t.engaged-1].has >= t.last.version || t.reached(t.lapseHedgeAt)) {
+		t.engaged, t.lapseHedgeAt = t.engaged+1, t.lapseRetry(t.now)
+		t.reached(t.lapseHedgeAt)
+	}
+}

@@ -100,7 +100,9 @@ func TestAPartyWhoseDigestsHaveStoppedAsksSeldomUntilItHasNews(t *testing.T) {
 		r.say(time.Second)
 		r.each(func(n *node) { n.down, n.asks = true, 0 })
 		r.hello.Lapse.Version = r.hello.Note.Version + 1
-		if r.say(time.Minute); r.asks() < 15 || r.asks() > 35 {
+		r.say(1900 * ms)
+		r.wantAsks(1, 0, 0, 0, 0)
+		if r.Run(time.Minute); r.asks() < 6 || r.asks() > 25 {
 			t.Errorf("it asked %d times in a minute", r.asks())
 		}
 		r.nodes[3].down = false
