@@ -18,10 +18,7 @@ import (
 // afterICMP keeps a socket that fails at once from spinning us.
 const afterICMP = 20 * time.Millisecond
 
-// whileCalm is how often a party that has no need of its watch looks whether that is still so.
-const whileCalm = 500 * time.Millisecond
-
-// noticeUnwatched follows each answer or failure.
+// noticeUnwatched follows each answer or failure, and a lapse of the digests.
 func (d *Driver) noticeUnwatched() {
 	for index, l := range d.meeting.unwatched {
 		if d.meeting.watchKey != nil && d.greeter.WatchesByUDP(index) {
@@ -40,13 +37,9 @@ func (d *Driver) watched(index int, ok bool) {
 	}
 }
 
-// watchByUDP begins when the coordinator first has no room for this party, or fails it, and goes on for as long as the network does.
+// watchByUDP begins when the coordinator first has no room for this party, or fails it. It goes on for as long as the network does, but rests while the party has digests.
 func (d *Driver) watchByUDP(ctx context.Context, on transport.Interface, index int) {
-	select {
-	case <-d.meeting.unwatched[index]:
-	case <-ctx.Done():
-	}
-	for try := 0; ctx.Err() == nil; try++ {
+	for try := 0; d.awaitUnwatched(ctx, index); try++ {
 		if conn, err := on.DialUDP(ctx, d.config.Coordinators[index], try); err == nil {
 			d.watchFrom(ctx, conn, index)
 		} else {
@@ -56,7 +49,21 @@ func (d *Driver) watchByUDP(ctx context.Context, on transport.Interface, index i
 	}
 }
 
-// watchFrom returns if the coordinator has long been silent, as its name may stand for another address by then.
+func (d *Driver) awaitUnwatched(ctx context.Context, index int) bool {
+	d.mu.Lock()
+	if d.greeter.Calm() && d.meeting.unwatched[index].isOpen() {
+		d.meeting.unwatched[index] = make(latch)
+	}
+	unwatched := d.meeting.unwatched[index]
+	d.mu.Unlock()
+	select {
+	case <-unwatched:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// watchFrom returns once the party is calm, or if the coordinator has long been silent, as its name may stand for another address by then.
 func (d *Driver) watchFrom(ctx context.Context, conn net.Conn, index int) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -71,7 +78,7 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn, index int) {
 			key, calm := d.meeting.watchKey, d.greeter.Calm()
 			d.mu.Unlock()
 			if calm {
-				watch.Due = now + whileCalm
+				return
 			} else if conn.Write(watch.Next(now, random, key)); watch.Silent() {
 				d.watched(index, false)
 			}

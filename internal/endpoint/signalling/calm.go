@@ -206,3 +206,9 @@ func (t turn) hedgeLapse() {
 		t.reached(t.lapseHedgeAt)
 	}
 }
+
+// Calm reports that digests take the place of every watch.
+func (g *Greeter) Calm() bool { return g.calm && !g.Lapsed() }
+
+// Lapsed reports that they have stopped, and that no coordinator has answered since. A watch by UDP needs no handshake, and may be sooner.
+func (g *Greeter) Lapsed() bool { return g.told < g.last.lapse.Version && !g.last.lapse.Excused }
