@@ -17,8 +17,8 @@ const (
 	// rateOver is how far back a line's rate looks, and leastRate is what it is taken to be for each turn, a second.
 	rateOver, leastRate = time.Second, 5
 	// Those that are turned away come back spareTries times as fast as they can pass, so that no turn is wasted
-	// and there are some to choose from. A newcomer is at first booked at every coordinator, and keeps only one of those times.
-	spareTries = 4
+	// and there are some to choose from. Each try costs a page a handshake, which is a tenth of its whole stay.
+	spareTries = 2
 	// The times after which a client may be told to come back. Only a newcomer has the longest, since the others' are work that was let in.
 	soonest, latest, latestNewcomer = 250 * time.Millisecond, 4 * time.Second, 20 * time.Second
 	// mostWaited bounds what a client may claim.

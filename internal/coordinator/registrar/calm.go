@@ -118,6 +118,9 @@ func (d *Registrar) calmFor(now time.Duration, who Caller, h meet.Hello) meet.Ca
 
 // announceMissed is for a roster that has come whole, with no entries that would have announced its last removals.
 func (d *Registrar) announceMissed(now time.Duration) {
+	if !d.config.ProvesRemovals { // it would redraw the simulators' records
+		return
+	}
 	for name, c := range d.roster.Calls() {
 		all := d.roster.Removals(name)
 		if len(all) == 0 || all[len(all)-1].Version < now-removalNotificationFor {

@@ -82,9 +82,7 @@ func (d *Registrar) Restore(now time.Duration, s *roster.State) {
 		d.answer(now, c)
 		c.takeWoken()
 	}
-	if d.config.ProvesRemovals {
-		d.announceMissed(now)
-	}
+	d.announceMissed(now)
 }
 
 // Lead says in which term this coordinator leads, or 0 if it does not. It must have applied all that was committed before then.

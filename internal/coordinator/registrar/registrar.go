@@ -148,6 +148,7 @@ func (d *Registrar) Restart(now time.Duration) {
 	d.config.Started, d.config.Roster = now, d.roster
 	d.config.Relays.Clear()
 	*d = *New(d.config)
+	d.announceMissed(now)
 }
 
 // Relay takes the state of a relay, which must have proved that it is e.ID.

@@ -68,8 +68,12 @@ func (t turn) waited() uint32 {
 
 // nextPageRetry is when a page may again ask a coordinator that has failed it. It cannot tell one that is down from one that has too much
 // to do. So it asks them one at a time, ever more slowly, though it still reaches one of any majority within LongestRetry.
+// A newcomer that one has turned away knows which it is, and waits as long as it could be told to.
 func (g *Greeter) nextPageRetry(now time.Duration) time.Duration {
 	gap := min(max((now-g.unansweredAt)/pageShare, firstRetry), LongestRetry/time.Duration((len(g.order)+1)/2))
+	if g.turnedAway && !g.welcomed {
+		gap = min(max(now-g.unansweredAt, busyPatience), longestComeBack) / 2
+	}
 	g.pageRetryAt = max(g.pageRetryAt, now) + gap - upTo(g.config.Rand, gap/4)
 	return g.pageRetryAt
 }
