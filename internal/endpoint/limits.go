@@ -96,14 +96,14 @@ func (e *Endpoint) channelRate(p *peers.Peer) float64 {
 		share = 0.1  // which leaves a picture of 135 kbit/s under a limit of 300
 		least = 1500 // a party that took much less would count as stuck: see package messages
 	)
+	if e.sender.Limit().Rate == 0 && p.Run.Wants.Limit == 0 || e.ending.hungUp {
+		return 0
+	}
 	peers := 0
 	for _, o := range e.members.Slots {
 		peers += int(bit(o.Present()))
 	}
 	ours := survey.Least(e.sender.Limit().Rate, 125*float64(e.CeilingKbps()))
 	limit := survey.Least(ours/float64(max(peers, 1)), 125*float64(p.Run.Wants.Limit))
-	if limit == 0 || e.ending.hungUp {
-		return 0
-	}
 	return max(share*limit, least)
 }

@@ -34,7 +34,7 @@ func (m *Members) WatchUnmet(now time.Duration) {
 	}
 	for slot, a := range m.notes.accounts {
 		from := m.notes.firstAt[slot]
-		if m.owner.Progress().HungUp || now-from < unmetAfter || !m.strange(a) {
+		if now-from < unmetAfter || !m.strange(a) || m.owner.Progress().HungUp {
 			continue
 		}
 		if !slices.Contains(m.unreached, a.Party) {
@@ -59,8 +59,11 @@ func (m *Members) WatchUnmet(now time.Duration) {
 
 // strange reports whether an account, which may be nil, is that of a stranger who is still there. The note of one that has left names no run.
 func (m *Members) strange(a *ledger.Account) bool {
+	if a == nil {
+		return false
+	}
 	slot := slices.Index(m.notes.accounts[:], a)
-	if a == nil || slot < 0 || m.notes.runs[slot] == 0 {
+	if slot < 0 || m.notes.runs[slot] == 0 {
 		return false
 	}
 	if a.Out || a.Parting() {
