@@ -60,6 +60,11 @@ A patient on 600 kbit/s each way, with a doctor and some extra parties on wide l
 
 A downlink kept 2.6 times its use for each sender, so that a picture could grow. An extra place now has 1.15. The same would help a main party whose camera is off, but redraws simulated calls.
 
+## CPU
+
+Eight slots made simulated calls of two and four about 1.5% dearer, by a profile of twelve calls; timings on a busy machine could not tell 0 from 5%. Half a point was one loop over empty slots.
+That and another now end early, which the same profile puts at about 1.3%. The whole visit takes 8.8 s of one core to simulate for 40 s, and the ward round of four 3.1.
+
 ## Wrong guesses
 
 - An entry that opened the places at every founding redrew most simulated records, since followers then applied the first Joins sooner. It now waits for a party that offers the feature.

@@ -107,12 +107,15 @@ func (a App) routes(c *cluster, r *recorder, invited map[string]Person) http.Han
 	}
 	anyone, mayRecord := func(Person) bool { return true }, func(p Person) bool { return p.MayRecord }
 	var visits visits
-	route("POST /token", anyone, func(p Person) (any, error) {
-		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend, NoPicture: p.NoPicture}
+	token := func(p Person, takesOver bool) (any, error) {
+		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend, NoPicture: p.NoPicture, TakesOver: takesOver}
 		claims.Subject, claims.Since = p.ID, jwt.NewNumericDate(visits.enter(p.ID, time.Now()))
 		token, err := c.sign(claims)
 		return map[string]any{"url": c.webURL, "token": token, "role": p.Role, "mayRecord": p.MayRecord}, err
-	})
+	}
+	route("POST /token", anyone, func(p Person) (any, error) { return token(p, false) })
+	// This puts out the device that they are on. So ask for more than a link here, such as their password again.
+	route("POST /move", anyone, func(p Person) (any, error) { return token(p, true) })
 	route("PUT /recorder", mayRecord, func(Person) (any, error) { return nil, r.start() })
 	route("GET /recorder", mayRecord, func(Person) (any, error) { return r.outcomes(), nil })
 	route("DELETE /recorder", mayRecord, func(Person) (any, error) { r.stop(); return r.outcomes(), nil })

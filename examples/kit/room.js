@@ -24,9 +24,13 @@ function tellWhoLeaves(call) {
 export async function enter(wishes) {
   addEventListener('error', ({error}) => status.textContent = error?.message);
   addEventListener('hashchange', () => location.reload());
-  const {url, token, role, mayRecord} = await ask('POST', '/token');
+  const {url, token, role, mayRecord} = await ask('POST', kept('moving') ? '/move' : '/token');
+  keep('moving', false);
   const call = new Call({url, token, pointing: true}), ownPicture = showPictures(call);
+  const move = button('Use this device', () => (keep('moving', true), location.reload()));
+  move.id = 'move';
   const draw = () => {
+    move.hidden = call.error?.reason != 'in_use';
     document.body.dataset.state = call.state;
     status.textContent = describe(call);
   };

@@ -3,7 +3,7 @@
 /** @type {Partial<Record<import('harborline').Reason, string>>} */
 const ENDINGS = {
   full: 'The call is full. Reload to try again.',
-  in_use: 'This link is in use on another device. Leave the call there, and reload.',
+  in_use: 'This link is in use on another device. You can move the call to this one.',
   replaced: 'You joined in another window. The call goes on there.',
   removed: 'You were taken out of the call.',
   call_ended: 'The call has ended.',

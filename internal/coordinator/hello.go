@@ -101,6 +101,7 @@ func fromPage(r *http.Request) bool { return r.Header.Get("Origin") != "" }
 func (s *server) callerOf(c auth.Claims) registrar.Caller {
 	epoch := time.Unix(0, 0)
 	who := registrar.Caller{Call: c.Call, Party: c.Party, Issued: c.Issued.Sub(epoch), Signer: c.Signer, Profile: c.Profile, Regions: c.Regions}
+	who.TakesOver = c.TakesOver
 	who.Expires = min(c.Expires.Sub(epoch), who.Issued+s.cell.TokenLife()) // or its certificate and ticket would outlast the memory of its removal
 	if !c.Since.IsZero() {
 		who.Since = max(c.Since.Sub(epoch), time.Second)

@@ -69,7 +69,8 @@ var waysOfAStay = map[string]wayOfAStay{
 		w.run(13 * time.Minute)
 		return nil
 	}, true},
-	"a redial": {func(w *world, b *device) *device { b.off = true; return w.dial("b", "b's") }, true},
+	"a redial":   {func(w *world, b *device) *device { b.off = true; return w.dial("b", "b's") }, true},
+	"a takeover": {func(w *world, b *device) *device { return w.takeOver("tablet", w.now()) }, true},
 	"a sleep": {func(w *world, b *device) *device {
 		b.off = true
 		w.run(20 * time.Second)

@@ -224,6 +224,18 @@ test('a photo gives way to a freeze, a screen is announced during one, and a par
   assert.equal(await technician.getByText('is now showing').count(), 0);
 });
 
+test('a second device is refused until it asks to have the call', async t => {
+  const example = await run(t, 'telehealth');
+  const first = await example.enter('interpreter');
+  await says(first, 'Nobody else is here');
+  const second = await example.enter('interpreter');
+  await says(second, 'in use on another device');
+  await Promise.all([second.waitForEvent('load'), press(second, 'Use this device')]);
+  await press(second, 'Join');
+  await says(first, 'You joined in another window');
+  await says(second, 'Nobody else is here');
+});
+
 test('remote assistance', async t => {
   const example = await run(t, 'assist');
   const expert = await example.enter('expert'), technician = await example.enter('technician', PHONE);

@@ -50,7 +50,7 @@ func (d *Registrar) ask(now time.Duration, c *call, who Caller, h meet.Hello, sh
 		return nil, 0
 	case placed:
 		n.due, n.until = now+behindFor, now+leaveFor
-	case shown == nil && d.predecessor(who, h) > h.Replaces:
+	case shown == nil && d.predecessor(now, who, h) > h.Replaces:
 		return nil, 0
 	default:
 		hold = joinHold
@@ -115,8 +115,11 @@ func (d *Registrar) propose(now time.Duration, a *asker) []roster.Entry {
 		return []roster.Entry{{Leave: l}}
 	}
 	j := &roster.Join{Call: who.Call, Badge: who.certificate(h), Number: h.Stay, Prefer: h.Prefer, Shown: a.shown, Replaces: time.Duration(h.Replaces)}
+	if m := d.roster.Call(who.Call).Named(who.Party); m != nil && a.shown == nil {
+		j.TakesOver = m.Holder != a.stay.Holder && d.takesOver(now, who, m)
+	}
 	j.NoPicture, j.KnowsExtra = who.Profile.NoPicture, knowsExtra(h)
-	if j.Offer = a.shown == nil; j.Offer && d.Defers(now, who, h) != nil {
+	if j.Offer = a.shown == nil; j.Offer && (d.Defers(now, who, h) != nil || d.awaitsTakeovers(now, who)) {
 		return nil
 	} else if a.shown != nil {
 		j.Returns = a.shown.Returns + 1
@@ -142,7 +145,7 @@ func (d *Registrar) Defers(now time.Duration, who Caller, h meet.Hello) error {
 func (d *Registrar) answer(now time.Duration, c *call) {
 	for _, a := range slices.Clone(c.askers) {
 		m := c.member(a.stay)
-		if !d.settled(a) && (a.shown != nil || a.hello.Left || d.predecessor(a.who, a.hello) <= a.hello.Replaces) {
+		if !d.settled(a) && (a.shown != nil || a.hello.Left || d.predecessor(now, a.who, a.hello) <= a.hello.Replaces) {
 			continue
 		}
 		if c.dismiss(a); m != nil && m.heard == 0 {
@@ -152,14 +155,6 @@ func (d *Registrar) answer(now time.Duration, c *call) {
 			c.woken = append(c.woken, a.who.Party)
 		}
 	}
-}
-
-// predecessor returns the version of the place that another stay of the caller's device has, or 0.
-func (d *Registrar) predecessor(who Caller, h meet.Hello) meet.Version {
-	if m, stay := d.roster.Call(who.Call).Named(who.Party), who.stay(h); m != nil && m.Holder == stay.Holder && m.Number != stay.Number {
-		return meet.Version(m.Version)
-	}
-	return 0
 }
 
 // refusal returns why a stay whose token is good will never have a place again, if that is so and it should be told.

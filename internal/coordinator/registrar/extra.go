@@ -15,6 +15,13 @@ var ErrNoRelayForExtra = errors.New("no relay can seat a party with no picture: 
 
 func knowsExtra(h meet.Hello) bool { return h.Features.Has(feature.ExtraPlaces) }
 
+// wantExtra has the leader open extra places and takeovers, if a Hello has a use for them.
+func (d *Registrar) wantExtra(now time.Duration, who Caller, h meet.Hello) {
+	if !d.witness.WantsExtra && (knowsExtra(h) || who.TakesOver) {
+		d.witness.WantsExtra, d.wantedExtra = true, now
+	}
+}
+
 // misfits reports that a newcomer's token is for an extra place, which its release cannot take.
 func misfits(who Caller, h meet.Hello) bool {
 	newcomer := h.Place == nil && !h.Left

@@ -81,6 +81,8 @@ type Caller struct {
 	Signer  string
 	Profile meet.Profile
 	Regions table.Regions
+	// TakesOver lets it have its name from another device.
+	TakesOver bool
 }
 
 func (c Caller) certificate(h meet.Hello) meet.Certificate {
@@ -120,6 +122,8 @@ type Registrar struct {
 	term  uint64
 	// led is when the leader last answered.
 	led time.Duration
+	// wantedExtra is when a party first had a use for the roster's second release.
+	wantedExtra time.Duration
 	// unshared are the calls that each other registrar has yet to be sent, oldest first.
 	unshared [][]string
 }
@@ -181,7 +185,7 @@ func (d *Registrar) Hello(now time.Duration, who Caller, h meet.Hello) (a Answer
 	} else if !h.Trial && d.reusesStay(who, h) {
 		return a, ErrStayReused
 	}
-	d.witness.WantsExtra = d.witness.WantsExtra || knowsExtra(h)
+	d.wantExtra(now, who, h)
 	shown := claimed(d.config.Secret, who, h)
 	d.notifications.answered(now, who.Call, who.stay(h))
 	if !h.Left && now >= who.Expires && d.lapsed(now, who, h, shown) {
@@ -334,7 +338,7 @@ func (d *Registrar) Welcome(now time.Duration, who Caller, h meet.Hello) meet.We
 	}
 	if w.Refused = d.refusal(c, who, h); m == nil || w.Refused != "" {
 		if w.Pending = w.Refused == ""; w.Pending && h.Place == nil {
-			w.Replaces = d.predecessor(who, h)
+			w.Replaces = d.predecessor(now, who, h)
 		}
 		return w
 	}

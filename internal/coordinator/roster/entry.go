@@ -61,6 +61,8 @@ type Join struct {
 	Offer bool `json:"offer,omitempty"`
 	// Replaces is the version of the place of an earlier stay on the same device. The party must have named it, which one that has crashed cannot do.
 	Replaces time.Duration `json:"replaces,omitempty"`
+	// TakesOver lets that stay be on another device.
+	TakesOver bool `json:"takes_over,omitempty"`
 	// Unclaimed says that that stay never showed its place to the registrar that proposes this.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Idle says that no relay heard the call as this history began.

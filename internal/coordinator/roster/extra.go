@@ -17,7 +17,7 @@ const extraRelease = 2
 // ErrNoExtraYet is why a party that sends no picture waits, while some coordinator could not apply its Join.
 var ErrNoExtraYet = errors.New("places for parties with no picture open once every coordinator has been upgraded, and has been heard since")
 
-// TakesExtra reports whether every coordinator can apply what concerns a call's extra places. Until then none of it changes the state.
+// TakesExtra reports whether every coordinator can apply what concerns a call's extra places, and a takeover. Until then none of it changes the state.
 func (s *State) TakesExtra(call string) bool {
 	slots := s.calls[call].Slots
 	return s.oldest >= extraRelease || slices.ContainsFunc(slots[wire.MainPlaces:], func(m *Member) bool { return m != nil })
@@ -73,10 +73,10 @@ func (s *State) learn(j *Join, m *Member) {
 	}
 }
 
-// needsExtra reports whether an earlier release would apply an entry differently, for want of extra places.
+// needsExtra reports whether an earlier release would apply an entry differently, for want of extra places or of takeovers.
 func (e Entry) needsExtra() bool {
 	if e.Leave != nil {
 		return e.Leave.Why == OlderParty || e.Leave.Why == Outdated
 	}
-	return e.Join != nil && e.Join.firstSlot().Extra()
+	return e.Join != nil && (e.Join.firstSlot().Extra() || e.Join.TakesOver)
 }

@@ -34,7 +34,7 @@ func (s *State) join(j *Join) {
 		s.changes = append(s.changes, Change{Call: j.Call, Waits: j})
 		return
 	}
-	if own := c.Named(j.Badge.Party); own != nil && own.Holder == j.Badge.Holder {
+	if own := c.Named(j.Badge.Party); own != nil && (own.Holder == j.Badge.Holder || j.TakesOver) {
 		if j.Shown != nil { // the device has dialled again since
 			s.leave(&Leave{Call: j.Call, Stay: j.Stay(), Why: Replaced})
 			return

@@ -18,7 +18,7 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 	one := func(of ...string) string { return of[r.IntN(len(of))] }
 	j := joinOf(one("c", "d", "e"), one("a", "b", "c", "d", "e"), one("phone", "laptop"), r.Uint64N(20))
 	j.Badge.Signer, j.Badge.Issued, j.Returns, j.Idle = one("k", "k", "l"), seconds(epoch)+r.Int64N(1000), r.IntN(3), r.IntN(2) == 0
-	j.KnowsExtra = r.IntN(4) > 0
+	j.KnowsExtra, j.TakesOver = r.IntN(4) > 0, r.IntN(4) == 0
 	j.NoPicture = j.KnowsExtra && r.IntN(3) == 0
 	stay, version := j.Stay(), time.Duration(0)
 	if m := s.Call(j.Call).Slots[r.IntN(wire.Places)]; m != nil {

@@ -18,7 +18,7 @@ const (
 	leastLife, lifeStep = time.Hour, 10 * time.Minute
 )
 
-// ThisRelease numbers what a coordinator can apply. d32179ec is 0. 1 has Sweep.Forget, and keeps Revoked stays as Absent. 2 has extra places.
+// ThisRelease numbers what a coordinator can apply. d32179ec is 0. 1 has Sweep.Forget, and keeps Revoked stays as Absent. 2 has extra places and takeovers.
 const ThisRelease = 2
 
 // tokenLives has the longest life of each step that has lately been seen.

@@ -12,6 +12,30 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
+func TestATokenThatTakesOverMovesAPartyToAnotherDevice(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "a")
+	sign := func(takesOver bool, at time.Time) caller {
+		token, err := cluster.Keys.Sign(backend.Claims{Call: callName(t), TakesOver: takesOver}, "tech", at, time.Hour)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return caller{name: "tech", token: token}
+	}
+	doctor, phone := clinic.join(t, cluster), sign(false, time.Now().Add(-time.Minute)).join(t, cluster)
+	watch(t, phone).video(1)
+	watch(t, sign(true, time.Now()).join(t, cluster)).video(1)
+	for ctx := limited(t); ; {
+		if _, err := phone.Read(ctx); errors.Is(err, harborline.ErrReplaced) {
+			break
+		} else if err != nil {
+			t.Fatalf("the old device got %v", err)
+		}
+	}
+	for watch(t, doctor).video(1).Stay == 0 {
+	}
+}
+
 func TestFourWithPicturesAndFourWithNoneFitInOneCall(t *testing.T) {
 	need.Time(t)
 	cluster := localtest.Start(t, "a")
