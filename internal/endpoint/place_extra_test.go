@@ -71,7 +71,7 @@ func TestEightPartiesHearEachOtherSeeTheFourAndSettleEveryLedger(t *testing.T) {
 			}
 		}
 		in := w.gather(four...)
-		in[0].size = func(frame.Order) int { return 3000 + w.rand.IntN(1500) } // so that some packets are full
+		in[0].size = func(frame.Order) int { return 9000 + w.rand.IntN(1500) } // so that some packets are full
 		since := w.Now()
 		all := append(slices.Clone(in), w.gatherExtra(fourExtra...)...)
 		w.talk(since, in...)
@@ -242,8 +242,16 @@ func TestACallOnAnOlderRelayMovesToOneThatSeatsItsExtraParty(t *testing.T) {
 		in := w.gather(two...)
 		w.standby = w.newRelay("b", spareAddr)
 		w.run(time.Second)
+		w.tap = func(from *device, d wire.Datagram) {
+			if h, _ := wire.ParseHeader(d.Data); d.Addr == relayAddr && h.Type.Sealed() && h.To&wire.ExtraLanes != 0 {
+				t.Fatalf("%s sent the older relay a packet that it drops whole", from.label)
+			}
+		}
 		since, x := w.Now(), w.dialExtra("x")
 		w.run(8 * time.Second)
+		if list := w.registrars[0].Welcome(w.now(), x.who, x.Hello()).Relays; len(list) != 1 || list[0].ID != "b" {
+			t.Errorf("the call is offered %+v", list)
+		}
 		w.talk(since, in...)
 		w.talk(w.Now()-time.Second, append(in, x)...)
 	}
