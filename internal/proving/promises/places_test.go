@@ -35,5 +35,5 @@ parties:
   - {id: telephone, region: eu, no_picture: true, media: {voice_only: always}, networks: *wire}
 `)
 	call.Finish()
-	atLeast(t, "the picture's kbit/s", call.Played("doctor", "patient").Between(8*second, 20*second).Kbps(), 180)
+	atLeast(t, "the picture's kbit/s", call.Played("doctor", "patient").Between(8*second, 20*second).Kbps(), 230)
 }
