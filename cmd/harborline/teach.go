@@ -16,7 +16,7 @@ import (
 
 func init() {
 	var course teach.Course
-	var out string
+	var out, from string
 	cmd := &cobra.Command{
 		Use:   "teach [RECORDINGS_DIR]",
 		Short: "Train the net of --controller learned, on generated links or on a folder of traces",
@@ -33,6 +33,11 @@ func init() {
 			if err := os.MkdirAll(filepath.Dir(out), 0o755); err != nil {
 				return err
 			}
+			if from != "" {
+				if course.From, err = loadNet(from); err != nil {
+					return err
+				}
+			}
 			course.Progress = func(round int, badPct float64, lessons int) {
 				fmt.Fprintf(cmd.OutOrStdout(), "round %d of %d: %.2f%% bad seconds, %d lessons\n", round, course.Rounds, badPct, lessons)
 			}
@@ -46,8 +51,8 @@ func init() {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", filepath.Join("out", "taught.net"), "the `FILE` to write")
-	flags.BoolVar(&course.PlainEncoder, "plain-encoder", false, "give the calls an encoder like a browser's")
-	flags.IntVar(&course.Rounds, "rounds", 8, "how many times to play calls and learn from them")
+	flags.StringVar(&from, "from", "", "go on from the net in this `FILE`")
+	flags.IntVar(&course.Rounds, "rounds", 20, "how many times to play calls and learn from them")
 	flags.IntVar(&course.Calls, "calls", 300, "how many calls a round has")
 	flags.Uint64Var(&course.Seed, "seed", 1_000_000, "the first call's, which is far from those that are judged on")
 	flags.IntVar(&course.Workers, "jobs", runtime.GOMAXPROCS(0), "how many calls to simulate at once")

@@ -8,6 +8,8 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
+const longQueue = 0.1
+
 // A View is what the sender knows of one receiver before a frame.
 type View struct {
 	Now      forecast.Seconds
@@ -23,17 +25,22 @@ type View struct {
 
 // A Past is what is remembered of one receiver's path, frame by frame. The zero value is ready.
 type Past struct {
-	// sent and rates are the last frames' bitrates, and the path's at each. Both are rings, in which frames have been written.
-	sent   [30]float64
-	rates  [90]float64
-	frames int
+	// sent, planned and rates are the last frames' bitrates, what the plan had for them, and the path's rate at each. All are rings, in which frames have been written.
+	sent    [30]float64
+	planned [12]float64
+	rates   [90]float64
+	frames  int
 	// queued, late and widest are fading peaks. queuing is the share of the time with a queue, and met the last three.
 	queued  [3]float64
 	late    [2]float64
 	widest  [2]float64
 	queuing float64
 	met     [3]float64
-	// before is the bitrate before the present dip, or 0 if there is none. Recovers says that a dip has ended.
+	// spread is the least that its tight leg has lately had.
+	spread float64
+	// dippedAt is when it last had a long one.
+	dippedAt forecast.Seconds
+	// before is the bitrate before the present dip, or 0 if there is none. Recovers says that dips are known to end.
 	before   float64
 	recovers bool
 }
@@ -44,9 +51,10 @@ func (m *Past) Sent(kbps float64) {
 	m.frames++
 }
 
-// Familiar reports that the path is calm, or has come back from a dip before. A first fall may be a cliff, where the floor is owed.
+// Familiar reports that the path is calm, or is a radio, or has come back from a dip before. A first fall may be a cliff, where the floor is owed.
 func (m *Past) Familiar(v *View) bool {
 	const dip, calm, back, settled = 0.08, 0.04, 0.7, 2.0
+	const restless = 0.25 // jitter gives a steady leg a spread of up to 0.17
 	queued := v.Path.Queued()
 	drained := max(queued, m.queued[0]) < calm
 	restored := min(m.meanSent(0, len(m.sent)/2), m.meanSent(0, 1)) > back*m.before
@@ -55,12 +63,15 @@ func (m *Past) Familiar(v *View) bool {
 	} else if m.before > 0 && drained && restored {
 		m.before, m.recovers = 0, true
 	}
+	if m.before == 0 && drained && m.spread > restless {
+		m.recovers = true
+	}
 	return m.recovers || m.before == 0 && !v.troubled()
 }
 
 func (v *View) troubled() bool {
 	const usualQueue = 0.03
-	warned := v.Receiver.Most > 0 || max(v.Back.Trouble, v.Back.Fall) > 0
+	warned := v.Receiver.Most > 0 || v.Back.Fall > 0
 	return warned || v.Path.Wait(forecast.Expected) > usualQueue || v.Path.Rate() < v.Path.Level()/2
 }
 
@@ -89,7 +100,8 @@ func (m *Past) follow(path *flight.Path, tight *forecast.Forecast, late forecast
 		m.late[i] = max(m.late[i]*(1-plan.Interval/memory), min(late, 1))
 		m.widest[i] = max(m.widest[i]*(1-plan.Interval/memory), min(path.Level()/125, 8000))
 	}
-	m.queuing += (flag(path.Queued() > 0.1) - m.queuing) / min(float64(m.frames+30), 600)
+	m.spread = min(m.spread+plan.Interval/5, tight.Spread)
+	m.queuing += (flag(path.Queued() > longQueue) - m.queuing) / min(float64(m.frames+30), 600)
 }
 
 // These put figures on scales that a small net can use. A change to them, or to Describe, calls for new weights.
@@ -151,7 +163,15 @@ func (m *Past) Describe(v *View, c *Choice) {
 	add(wait(high.Wait), wait(likely.Wait), wait(low.Wait), out.Weight, low.Weight, rate(low.Rate), wait(out.Wait))
 	add(rate(loose.Rate), rate(loose.Usual), math.Sqrt(loose.Stalls), wait(loose.Futures[forecast.Expected].Wait), loose.Futures[forecast.Out].Weight)
 	add(min(path.Wait(forecast.Expected)/max(spare, 0.02), 2), min(c.Planned/expected, 2), min(sent(6)/expected, 3), flag(max(tight.Limit, loose.Limit) > 0))
+	// The plan and the forecast are noisy, and these are steadier.
+	m.planned[m.frames%len(m.planned)] = c.Planned
+	if met > longQueue {
+		m.dippedAt = v.Now
+	}
+	add(kbps(mean(m.planned[:], m.frames+1, 0, 4)), kbps(mean(m.planned[:], m.frames+1, 0, len(m.planned))), kbps(m.meanRate(0, 3)), kbps(m.meanRate(0, 15)))
+	add(wait((v.Now-m.dippedAt)/5), wait(m.met[1]), kbps(mean(m.planned[:], m.frames+1, 1, 2)))
 	// The encoder.
+	add(kbps(v.Ordered.Last))
 	add(flag(c.Brittle), float64(min(c.Lag, 4)), min(v.Ordered.Next/expected, 3), min(v.Ordered.Last/expected, 3))
 	m.met = [...]float64{met, m.met[0], m.met[1]}
 }

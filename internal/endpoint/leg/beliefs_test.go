@@ -26,7 +26,7 @@ func TestALegIsMeasuredWithoutBeingFilled(t *testing.T) {
 
 func TestTheFirstTrainSetsTheLevelWhateverTheFarClockReads(t *testing.T) {
 	for _, clock := range []Seconds{-5, 5} {
-		e := newEstimator(forecast.Guess())
+		e := standard.newEstimator(forecast.Guess())
 		for n := range 2 {
 			e.Observe(forecast.Sample{Arrived: clock + float64(n+1)*1200/625_000, Bytes: 1200})
 		}

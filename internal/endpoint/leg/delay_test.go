@@ -9,7 +9,7 @@ import (
 func TestAFloorThatIsTooLowDoesNotLast(t *testing.T) {
 	const length, rate, sound, every = 0.03, 300_000 / 8, 145, 0.02
 	thin := forecast.Guess().Within(50_000 / 8)
-	e := newEstimator(thin)
+	e := standard.newEstimator(thin)
 	e.Observe(forecast.Sample{Arrived: length - 0.3, Bytes: sound})
 	for at := every; at < 4*floorSpan; at += every {
 		e.Observe(forecast.Sample{Entered: at, Arrived: at + length + float64(sound)/rate, Bytes: sound})

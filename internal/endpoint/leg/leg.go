@@ -19,14 +19,25 @@ type (
 type Maker struct {
 	// Reactive replaces each forecast with the last measurement, as a control.
 	Reactive bool
+	// Jittery takes the constants that suit the jitter of real processes. It comes with send.Controller's Net, which says why it is off.
+	Jittery bool
+}
+
+func (m Maker) tuning() *tuning {
+	if m.Jittery {
+		return &jittery
+	}
+	return &standard
 }
 
 // NewEstimator implements forecast.Maker.
-func (Maker) NewEstimator(m forecast.Model) forecast.Estimator { return newEstimator(m) }
+func (m Maker) NewEstimator(from forecast.Model) forecast.Estimator {
+	return m.tuning().newEstimator(from)
+}
 
 // NewQueue implements forecast.Maker.
 func (m Maker) NewQueue(place forecast.Place) forecast.Queue {
-	q := newQueue(forecast.Guess())
+	q := m.tuning().newQueue(forecast.Guess())
 	q.second, q.uplink, q.reactive = place == forecast.Downlink, place == forecast.Uplink, m.Reactive
 	return q
 }

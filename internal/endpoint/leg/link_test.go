@@ -20,7 +20,7 @@ type link struct {
 
 func newLink(kbps, bucketBytes float64, round Seconds) *link {
 	// It starts late, so that it is not a call's first leg.
-	return &link{rate: 125 * kbps, bucket: bucketBytes, length: 0.025, round: round, now: 10, Queue: newQueue(forecast.Guess()), estimator: newEstimator(forecast.Guess())}
+	return &link{rate: 125 * kbps, bucket: bucketBytes, length: 0.025, round: round, now: 10, Queue: standard.newQueue(forecast.Guess()), estimator: standard.newEstimator(forecast.Guess())}
 }
 
 // send puts bytes on the link at once, as a train of at least two packets.

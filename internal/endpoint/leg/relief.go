@@ -14,7 +14,7 @@ func relieved(m forecast.Model, least Rate) forecast.Model {
 
 // relieve starts afresh, but for the jitter: without that, every delay would pass for time in the bottleneck.
 func (e *Estimator) relieve() {
-	next := newEstimator(relieved(e.Model(), e.Relief))
+	next := e.newEstimator(relieved(e.Model(), e.Relief))
 	next.hints, next.delay.jitter, next.moved = e.hints, e.delay.jitter, true
 	*e = *next
 	e.Relief = 0

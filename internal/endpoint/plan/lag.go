@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 
+	"github.com/harborline/harborline/internal/endpoint/flight"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 )
@@ -30,6 +31,7 @@ const ( // searched
 // frames, and whether this one is worth sending at the size that it is bound to have.
 func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 	wanted := p.Plan
+	var inTime flight.Set
 	for layer, o := range s.Ordered {
 		if o.Next == 0 || p.Audience(layer, s.Audience) == 0 {
 			continue
@@ -45,7 +47,12 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 		}
 		p.Kbps[layer] = 0
 		without := s.value(&p.Plan) + excessPrice*max(math.Log(o.Next/p.Orders[layer]), 0)
-		if p.Kbps[layer] = o.Next; s.value(&p.Plan) > without && p.Getting(layer, s.Audience) != 0 {
+		p.Kbps[layer] = o.Next
+		if s.SkipsLess && s.inTime(&p.Plan, layer, cost) {
+			inTime |= p.Audience(layer, s.Audience)
+			continue
+		}
+		if s.value(&p.Plan) > without && p.Getting(layer, s.Audience) != 0 {
 			continue
 		}
 		// An encoder hears orders only along with frames, so skipping them all would leave it at its last.
@@ -64,6 +71,9 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 		}
 	}
 	s.value(&p.Plan)
+	for slot := range inTime.All {
+		p.To[slot].Gets = true
+	}
 	for layer, kbps := range p.Kbps {
 		if kbps > 0 && p.Getting(layer, s.Audience) == 0 {
 			for slot := range p.Audience(layer, s.Audience).All {
@@ -71,6 +81,20 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 			}
 		}
 	}
+}
+
+// inTime reports that a layer's frame would reach all its receivers with time to spare, though it is larger than the plan would now choose.
+// To skip it would cost more than its queue does: the next frame is larger for that, or is a key frame.
+func (s *Situation) inTime(plan *Plan, layer int, cost float64) bool {
+	for slot := range plan.Audience(layer, s.Audience).All {
+		r := &s.Receivers[slot]
+		path := &r.Paths[plan.To[slot].Path]
+		// In a group, other layers and other senders may be doing the same.
+		if bytes := path.withRepair(wireBytes(plan.Kbps[layer] * cost)); r.Rests || !path.hasTime(bytes*float64(1+s.Audience.Len())/2) {
+			return false
+		}
+	}
+	return cost < KeyCost && !s.Squeezed
 }
 
 // draining reports whether all of a layer's receivers are in a short pause, and behind a queue.

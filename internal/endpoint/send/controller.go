@@ -22,7 +22,17 @@ type Controller struct {
 }
 
 // Maker returns what estimates its legs.
-func (c Controller) Maker() forecast.Maker { return leg.Maker{Reactive: c.Reactive} }
+func (c Controller) Maker() forecast.Maker { return leg.Maker{Reactive: c.Reactive, Jittery: c.Net != nil} }
+
+// A spacing is how far apart reports and probes go at their most frequent.
+type spacing struct{ reports, probes forecast.Seconds }
+
+func (c Controller) spacing() spacing {
+	if c.Net != nil {
+		return spacing{0.0337, 0.345} // searched
+	}
+	return spacing{reportEvery, probeEvery}
+}
 
 // String returns the name that Set takes.
 func (c Controller) String() string {

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// Each round moves a frame's correction by step times its slope, and keeps only so much of the last, so that one with no slope behind it fades.
-	step, kept = 5, 0.97
+	// Each fit moves a frame's correction by step times its slope, and keeps only so much of the last, so that one with no slope behind it fades.
+	step, kept = 12, 0.99
 	// The net is fitted to that by Adam, with weight decay. A batch is summed in shards, whatever the number of cores, so that the result repeats.
-	batch, shards, epochs = 2048, 8, 3
+	batch, shards, epochs = 2048, 8, 2
 	learningRate, decay   = 0.0015, 0.05
 )
 
@@ -39,7 +39,9 @@ func newNet(lessons []lesson, dice *rand.Rand) *hindsight.Net {
 	for j := range n.W2 {
 		draw(n.W2[j][:], 1/math.Sqrt(hindsight.First))
 	}
-	draw(n.W3[:], 0.01)
+	for e := range n.W3 {
+		draw(n.W3[e][:], 0.01)
+	}
 	return n
 }
 
@@ -47,12 +49,12 @@ func newNet(lessons []lesson, dice *rand.Rand) *hindsight.Net {
 func addGradient(g, n *hindsight.Net, l *lesson) {
 	var p hindsight.Pass
 	var back [hindsight.First]float32
-	miss := n.Run(&l.features, &p) - (kept*l.by - step*l.slope)
-	g.B3[0] += miss
+	miss := n.Run(&l.features, l.encoder, &p) - (kept*l.by - step*l.slope)
+	g.B3[l.encoder] += miss
 	for j, out := range p.Second {
 		if out > 0 {
-			d := miss * n.W3[j]
-			g.W3[j], g.B2[j] = g.W3[j]+miss*out, g.B2[j]+d
+			d := miss * n.W3[l.encoder][j]
+			g.W3[l.encoder][j], g.B2[j] = g.W3[l.encoder][j]+miss*out, g.B2[j]+d
 			for i, in := range &p.First {
 				g.W2[j][i] += d * in
 				back[i] += d * n.W2[j][i]

@@ -2,17 +2,21 @@ package teach
 
 import (
 	"math"
+	"slices"
 
 	"github.com/harborline/harborline/internal/endpoint/hindsight"
+	"github.com/harborline/harborline/internal/proving/media"
 )
 
 // What a frame's bitrate, its showing, timely sound and a queue are worth, in bad seconds. They keep the net from buying those with all else.
 const (
-	rateWorth, frameWorth, soundWorth, queuePrice = 0.0015, 0.002, 0.004, 0.01
+	rateWorth, frameWorth, soundWorth, queuePrice = 0.002, 0.002, 0.006, 0.012
 	// lossPrice makes a queue dearer under loss, since a resend needs time.
-	lossPrice = 100
+	lossPrice = 50
 	// A late frame costs keyPrice more if only a key frame can follow it.
-	keyPrice = 0.01
+	keyPrice = 0.005
+	// refusedPrice is the slope of having raised an order whose frame the plan then skipped.
+	refusedPrice = 0.04
 )
 
 const (
@@ -20,6 +24,8 @@ const (
 	nudge, reach = 0.3, 60
 	// A window is a second's ticks, and a freeze shows in the freezeTicks that follow.
 	window, freezeTicks = 30, 17
+	// deadline is as a receiver applies it.
+	deadline = 0.399
 	// steepest keeps one frame from outweighing its call.
 	steepest = 2
 )
@@ -32,6 +38,8 @@ type replay struct {
 	enters []int
 	age    []float64
 	kbps   []float64
+	// besides is the part of a frame's true age that the queues do not explain, such as resends. frozenAt is the age past which it comes too late to prevent a freeze.
+	besides, frozenAt []float64
 	// survives is 0 for a frame that was in time and yet did not play. needed is the kbit that the window from it must have, or 0 if that is dark.
 	survives, needed []float64
 }
@@ -42,20 +50,21 @@ func ramp(x float64) float64 { return min(max(0.5+x, 0), 1) }
 func (r *replay) ageAt(k int, moreUp, moreDown float64) float64 {
 	j := r.enters[k]
 	up, down := r.up[k].takes(k, r.up[k].held[k]+moreUp), r.down[k].takes(j, r.down[k].held[j]+moreDown)
-	return r.choices[k].Length + 0.003 + max(up, down) + 0.5*min(up, down)
+	return r.choices[k].Length + max(r.besides[k]+0.003+max(up, down)+0.5*min(up, down), 0)
 }
 
 func (r *replay) shown(k int) float64 { return min(r.kbps[k], 1) * r.survives[k] }
 
 // cost is the bad seconds of the windows that touch the ticks from first to last, with soft edges, and the lesser worths of those ticks.
 func (r *replay) cost(first, last int) (sum float64) {
-	const deadline, blur, frozenAt = 0.399, 0.03, 0.52
+	const mushBlur = 0.07
+	blur := min(0.045, max(deadline-r.choices[first].Length, 0.02)/2)
 	var inTime, frozen [reach + 2*window + freezeTicks]float64
 	from, to := max(first-window-freezeTicks, 0), min(last+window, len(r.age))
 	for k := from; k < to; k++ {
 		in, stands := ramp((deadline-r.age[k])/blur), 1.0
 		for j := k; j < min(k+freezeTicks, len(r.age)) && stands > 0; j++ {
-			stands *= 1 - r.shown(j)*ramp((min(deadline, frozenAt-float64(j-k)*tick)-r.age[j])/blur)
+			stands *= 1 - r.shown(j)*ramp((min(deadline, r.frozenAt[k]-float64(j-k)*tick)-r.age[j])/blur)
 		}
 		if inTime[k-from], frozen[k-from] = in, stands; k >= first && k <= last {
 			sum += r.lesser(k, in)
@@ -72,7 +81,7 @@ func (r *replay) cost(first, last int) (sum float64) {
 			continue
 		}
 		if need := r.needed[w]; need > 0 {
-			mush := 1 / (1 + math.Exp((kbit-need)/(0.05*need)))
+			mush := 1 / (1 + math.Exp((kbit-need)/(mushBlur*need)))
 			sum += tick * (1 - (1-mush)*(1-ramp((late-3.6)/3))*(1-ramp((14.5-frames)/5))*(1-min(stood, 1)))
 		}
 		count(w, -1)
@@ -87,13 +96,22 @@ func (r *replay) lesser(k int, inTime float64) float64 {
 	if c.Brittle {
 		sum += keyPrice * (1 - inTime) * r.shown(k)
 	}
-	return sum - inTime*(soundWorth+r.shown(k)*(frameWorth+rateWorth*math.Log(1+r.kbps[k]/300)))
+	return sum - inTime*(soundWorth+r.shown(k)*(frameWorth+rateWorth*math.Log(1+r.kbps[k]/800)))
 }
 
 // wireBytes is what a frame takes in packets.
 func wireBytes(kbps float64) float64 {
-	bytes := kbps * 125 * tick
-	return bytes + min(kbps, 1)*75*max(bytes/1100+0.5, 2)
+	return kbps*125*tick + min(kbps, 1)*75*packets(kbps)
+}
+
+func packets(kbps float64) float64 { return max(kbps*125*tick/1100+0.5, 2) }
+
+// bytes is what it takes to give frame k a bitrate. To skip it makes the next one larger.
+func (r *replay) bytes(k int, kbps float64) float64 {
+	if kbps == 0 && r.choices[k].Cost == 1 {
+		return (media.Cost(2) - 1) * r.kbps[k+1] * 125 * tick
+	}
+	return wireBytes(kbps * r.choices[k].Cost)
 }
 
 // slope is how the cost changes with the correction that was chosen at a tick, all else being as it was.
@@ -102,12 +120,12 @@ func (r *replay) slope(chosen int) float64 {
 	k := chosen + order.Lag
 	c, n := &r.choices[k], 1
 	if order.Lag > 0 && c.Kbps == 0 {
-		return 0
+		return refusedPrice * min(max(order.By, 0)/nudge, 1)
 	}
 	var up, down [2][reach]float64
 	sizes := [...]float64{order.Corrected(order.By - nudge), order.Corrected(order.By + nudge)}
 	for i, kbps := range sizes {
-		more := (wireBytes(kbps*c.Cost) - wireBytes(c.Kbps*c.Cost)) * c.Repair
+		more := (r.bytes(k, kbps) - r.bytes(k, c.Kbps)) * c.Repair
 		n = max(n, r.up[k].change(k, more*c.Uploads, up[i][:]), r.down[k].change(r.enters[k], more, down[i][:]))
 	}
 	n = min(n, len(r.age)-k)
@@ -123,5 +141,28 @@ func (r *replay) slope(chosen int) float64 {
 	}
 	r.kbps[k] = c.Kbps
 	copy(r.age[k:], ages[:n])
-	return min(max((costs[1]-costs[0])/(2*nudge), -steepest), steepest)
+	// A frame is likelier to lose a packet for having more of them.
+	exposure := math.Log(packets(sizes[1]*c.Cost) / packets(sizes[0]*c.Cost))
+	return min(max((costs[1]-costs[0]+exposure*r.lossCost(k))/(2*nudge), -steepest), steepest)
+}
+
+// lossCost is what it cost that frame k lost a packet, and held up those that lean on it. It is 0 if it lost none.
+func (r *replay) lossCost(k int) float64 {
+	const resend = 0.06 // no jitter is as long
+	held := func(j int) bool { return r.survives[j] == 0 || r.besides[j] > resend }
+	if k == 0 || !held(k) || held(k-1) {
+		return 0
+	}
+	end := k + 1
+	for end < min(k+window, len(r.age)) && held(end) {
+		end++
+	}
+	with, ages, survives := r.cost(k, end-1), slices.Clone(r.age[k:end]), slices.Clone(r.survives[k:end])
+	for j := k; j < end; j++ {
+		r.age[j], r.survives[j] = r.age[j]-r.besides[j], 1
+	}
+	without := r.cost(k, end-1)
+	copy(r.age[k:], ages)
+	copy(r.survives[k:], survives)
+	return with - without
 }

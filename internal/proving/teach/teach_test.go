@@ -27,6 +27,7 @@ func steady(kbps, linkKbps, needs float64) *replay {
 	r := &replay{
 		choices: slices.Repeat([]hindsight.Choice{{Planned: kbps, Kbps: kbps, Cost: 1, Repair: 1, Uploads: 1, Length: 0.1}}, n),
 		up:      through(linkKbps), down: through(50_000), enters: make([]int, n), age: all(0), kbps: all(kbps), survives: all(1), needed: all(needs),
+		besides: all(0), frozenAt: all(0.52),
 	}
 	for k := range n {
 		r.enters[k] = k
@@ -42,8 +43,19 @@ func TestTheReplayAsksForMoreNearMushAndForLessBeforeAFreeze(t *testing.T) {
 	}
 }
 
+func TestTheReplayBlamesAFrameThatLostAPacketForItsSize(t *testing.T) {
+	r := steady(2000, 5000, 1000)
+	for k := 100; k < 112; k++ { // all wait for its resend
+		r.besides[k] = 0.6 - float64(k-100)*tick
+		r.age[k] = r.ageAt(k, 0, 0)
+	}
+	if lost, behind := r.slope(100), r.slope(103); lost < 0.3 || behind > 0.1 {
+		t.Errorf("the slope is %.3f for the frame that lost a packet, and %.3f for one behind it", lost, behind)
+	}
+}
+
 func TestANetMovesDownItsLessonsSlopes(t *testing.T) {
-	dice, lessons := rand.New(rand.NewPCG(1, 1)), make([]lesson, 60_000)
+	dice, lessons := rand.New(rand.NewPCG(1, 1)), make([]lesson, 240_000)
 	for i := range lessons {
 		lessons[i].features[7] = float32(dice.NormFloat64())
 		lessons[i].slope = 0.02*lessons[i].features[7] + 0.05*float32(dice.NormFloat64())
@@ -51,7 +63,7 @@ func TestANetMovesDownItsLessonsSlopes(t *testing.T) {
 	n := newNet(lessons, dice)
 	fit(n, lessons, dice)
 	for _, x := range []float32{-1, 1} {
-		if got, want := n.Run(&hindsight.Features{7: x}, new(hindsight.Pass)), -step*0.02*x; math.Abs(float64(got-want)) > 0.04 {
+		if got, want := n.Run(&hindsight.Features{7: x}, hindsight.Steerable, new(hindsight.Pass)), -step*0.02*x; math.Abs(float64(got-want)) > 0.04 {
 			t.Errorf("at %v the correction is %.3f, want about %.3f", x, got, want)
 		}
 	}
