@@ -12,8 +12,6 @@ import (
 type Ordered struct {
 	// Next is the next frame's bitrate, whatever is ordered now. Last is the newest order, which holds until there is another.
 	Next, Last float64
-	// KeyIn, unless it is 0, says that a key frame is on order: 1 if it is the next frame, 2 if the one after, and so on.
-	KeyIn int
 }
 
 const ( // searched
@@ -40,17 +38,10 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 		}
 		// A key frame comes with its order. Any other cost is this frame's alone.
 		kbps, cost := wanted.Kbps[layer], wanted.cost[layer]
-		// Once one is on order and would be sent, further orders are for the frames that follow it.
-		keyWanted := cost == KeyCost && kbps > 0
-		afterKey := s.SkipsLess && o.KeyIn > 0 && keyWanted && !s.draining(&p.Plan, layer)
-		if kbps == 0 || cost < KeyCost || afterKey {
+		if kbps == 0 || cost < KeyCost {
 			p.Orders[layer] = max(usual[layer], frame.MinKbps)
 		}
-		if afterKey && o.KeyIn > 1 {
-			p.Kbps[layer] = 0
-			continue
-		}
-		if keyWanted && o.Next == o.Last && s.draining(&p.Plan, layer) {
+		if cost == KeyCost && kbps > 0 && o.Next == o.Last && s.draining(&p.Plan, layer) {
 			p.Kbps[layer], p.Orders[layer] = 0, 0
 			continue
 		}

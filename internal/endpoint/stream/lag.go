@@ -73,9 +73,5 @@ func (v *Video) Ordered(layer int) plan.Ordered {
 	if len(l.ordered) == 0 || v.lag.frames == 0 || v.lag.short > mostLag {
 		return plan.Ordered{}
 	}
-	o := plan.Ordered{Next: l.ordered.at(v.Ticks, v.lag.frames), Last: l.ordered[len(l.ordered)-1].kbps}
-	if l.keyOrderedAt > l.keyAt {
-		o.KeyIn = 1 + v.lag.frames - int(min(v.Ticks-l.keyOrderedTick, uint32(v.lag.frames)))
-	}
-	return o
+	return plan.Ordered{Next: l.ordered.at(v.Ticks, v.lag.frames), Last: l.ordered[len(l.ordered)-1].kbps}
 }
