@@ -36,11 +36,9 @@ type Past struct {
 	widest  [2]float64
 	queuing float64
 	met     [3]float64
-	// spread is the least that its tight leg has lately had.
-	spread float64
 	// dippedAt is when it last had a long one.
 	dippedAt forecast.Seconds
-	// before is the bitrate before the present dip, or 0 if there is none. Recovers says that dips are known to end.
+	// before is the bitrate before the present dip, or 0 if there is none. Recovers says that a dip has ended.
 	before   float64
 	recovers bool
 }
@@ -51,10 +49,9 @@ func (m *Past) Sent(kbps float64) {
 	m.frames++
 }
 
-// Familiar reports that the path is calm, or is a radio, or has come back from a dip before. A first fall may be a cliff, where the floor is owed.
+// Familiar reports that the path is calm, or has come back from a dip before. A first fall may be a cliff, where the floor is owed.
 func (m *Past) Familiar(v *View) bool {
 	const dip, calm, back, settled = 0.08, 0.04, 0.7, 2.0
-	const restless = 0.25 // jitter gives a steady leg a spread of up to 0.17
 	queued := v.Path.Queued()
 	drained := max(queued, m.queued[0]) < calm
 	restored := min(m.meanSent(0, len(m.sent)/2), m.meanSent(0, 1)) > back*m.before
@@ -62,9 +59,6 @@ func (m *Past) Familiar(v *View) bool {
 		m.before = max(v.Receiver.Recent, m.meanSent(10, len(m.sent)), 1)
 	} else if m.before > 0 && drained && restored {
 		m.before, m.recovers = 0, true
-	}
-	if m.before == 0 && drained && m.spread > restless {
-		m.recovers = true
 	}
 	return m.recovers || m.before == 0 && !v.troubled()
 }
@@ -100,7 +94,6 @@ func (m *Past) follow(path *flight.Path, tight *forecast.Forecast, late forecast
 		m.late[i] = max(m.late[i]*(1-plan.Interval/memory), min(late, 1))
 		m.widest[i] = max(m.widest[i]*(1-plan.Interval/memory), min(path.Level()/125, 8000))
 	}
-	m.spread = min(m.spread+plan.Interval/5, tight.Spread)
 	m.queuing += (flag(path.Queued() > longQueue) - m.queuing) / min(float64(m.frames+30), 600)
 }
 

@@ -11,8 +11,8 @@ type tuning struct {
 	pauseFactor float64
 	// A wait of more than jitterGate times the jitter, and leastGate, was spent in the bottleneck.
 	jitterGate float64
-	// The level is the mean rate of about levelMemory, and the usual rate that of usualMemory.
-	levelMemory, usualMemory Seconds
+	// The usual rate is the mean of about usualMemory.
+	usualMemory Seconds
 	// highWeight is that of the high future.
 	highWeight float64
 	// A pause that is known to have lasted so long goes on for so many times as long, and an outage for at least outLeast.
@@ -21,7 +21,7 @@ type tuning struct {
 }
 
 var ( // searched
-	standard = tuning{tick: tick, pauseFactor: 1.6, jitterGate: 2, levelMemory: 0.4, usualMemory: 4, highWeight: 0.15, expectedHold: 0.3, lowHold: 0.8, outLeast: 0.15}
+	standard = tuning{tick: tick, pauseFactor: 1.6, jitterGate: 2, usualMemory: 4, highWeight: 0.15, expectedHold: 0.3, lowHold: 0.8, outLeast: 0.15}
 	// jittery was searched with the jitter of real processes, and standard with none.
-	jittery = tuning{tick: 0.00033, pauseFactor: 1.77, jitterGate: 1.53, levelMemory: 0.797, usualMemory: 1.63, highWeight: 0.267, expectedHold: 0.216, lowHold: 0.69, outLeast: 0.065}
+	jittery = tuning{tick: 0.00033, pauseFactor: 1.77, jitterGate: 1.53, usualMemory: 1.63, highWeight: 0.267, expectedHold: 0.216, lowHold: 0.69, outLeast: 0.065}
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
-// These facts are of recordings that the terrains' numbers were not set by. journal/terrains.md has the three families that had too few, or differ.
+// These facts are of recordings that the terrains' numbers were not set by. journal/terrains.md has the other three families, which do not match or have too few.
 func TestTerrainsBehaveAsRecordingsThatTheyWereNotSetBy(t *testing.T) {
 	for name, want := range map[string]Facts{
 		"old-cell":     {Kbps: 643, Swing: [3]float64{0.42, 0.28, 0.33}, Falls: 8.16, DarkPct: 15.8},
