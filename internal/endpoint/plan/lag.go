@@ -90,7 +90,7 @@ func (s *Situation) inTime(plan *Plan, layer int, cost float64) bool {
 		r := &s.Receivers[slot]
 		path := &r.Paths[plan.To[slot].Path]
 		// In a group, other layers and other senders may be doing the same.
-		if bytes := path.withRepair(wireBytes(plan.Kbps[layer] * cost)); r.Rests || !path.hasTime(bytes*float64(1+s.Audience.Len())/2) {
+		if bytes := path.withRepair(wireBytes(plan.Kbps[layer] * cost)); r.Rests || r.Most > 0 || !path.hasTime(bytes*float64(1+s.Audience.Len())/2) {
 			return false
 		}
 	}
