@@ -41,7 +41,8 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 		if kbps == 0 || cost < KeyCost {
 			p.Orders[layer] = max(usual[layer], frame.MinKbps)
 		}
-		if cost == KeyCost && kbps > 0 && o.Next == o.Last && s.draining(&p.Plan, layer) {
+		keyWaits := cost == KeyCost && kbps > 0 && o.Next == o.Last && s.draining(&p.Plan, layer)
+		if keyWaits || s.SkipsLess && s.flinching(&p.Plan, layer) {
 			p.Kbps[layer], p.Orders[layer] = 0, 0
 			continue
 		}
@@ -95,6 +96,16 @@ func (s *Situation) inTime(plan *Plan, layer int, cost float64) bool {
 		}
 	}
 	return cost < KeyCost && !s.Squeezed
+}
+
+// flinching reports that all of a layer's receivers are. The frame cannot be made small in time, so it is skipped.
+func (s *Situation) flinching(plan *Plan, layer int) bool {
+	for slot := range plan.Audience(layer, s.Audience).All {
+		if !s.Receivers[slot].Flinching {
+			return false
+		}
+	}
+	return true
 }
 
 // draining reports whether all of a layer's receivers are in a short pause, and behind a queue.

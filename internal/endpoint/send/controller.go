@@ -14,8 +14,9 @@ type Controller struct {
 	// Reactive replaces each forecast with the last measurement. It gains a call nothing, and is off because
 	// it had 17.5% bad seconds for 13.6%. Set it only to measure what the forecast buys. See journal/legs.md.
 	Reactive bool
-	// Net, if set, corrects each frame's bitrate. It is off because the built-in net gains 1.4 points of bad seconds on generated links, and
-	// nothing on recordings. Turn it on once it gains on links unlike those that taught it. See journal/learned-correction.md.
+	// Net, if set, corrects each frame's bitrate, and brings the rules and constants that it was taught with. With the built-in net that gains
+	// about 1 point of bad seconds on recordings, and 2 with an encoder like a browser's. It is off because it redraws every call, and some
+	// tests then fail. Turn it on once those are mended: journal/learned-correction.md lists them.
 	Net *hindsight.Net
 	// Watch, if set, is told of each of the Net's choices, for a teacher. It must not keep the Choice.
 	Watch func(from, to string, c *hindsight.Choice)

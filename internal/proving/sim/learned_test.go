@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/hindsight"
 	"github.com/harborline/harborline/internal/endpoint/send"
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
@@ -102,5 +103,31 @@ func TestATrickleOnTheWayBackIsNotTakenForAQueueOnTheWayOut(t *testing.T) {
 	s.Duration, far.Down.Kbps, far.Up.Trace = 20*time.Second, 1500, takingTurns([2]float64{2000, 1.5}, [2]time.Duration{3 * time.Second, 2 * time.Second})
 	if got := scoreWith(t, s, 0, idleNet); got.HarmonicFPS < 29.4 {
 		t.Errorf("%.1f frames a second, at %d kbit/s", got.HarmonicFPS, got.Kbps)
+	}
+}
+
+// Such an encoder cannot make a frame small in time, and each sharp one takes the fallen link 0.2 s.
+func TestAPlainEncoderSkipsAtTheFirstSignOfAFall(t *testing.T) {
+	need.Time(t)
+	const calls = 8
+	lost := 0.0
+	for seed := range uint64(calls) {
+		s := thin(t, "kbps: 3000")
+		s.Duration, s.Parties[0].Encoder, s.Parties[1].Encoder = 9*time.Second, plainEncoder, plainEncoder
+		cell := &s.Parties[0].Networks[0]
+		cell.Up.Trace = takingTurns([2]float64{3000, 400}, [2]time.Duration{6 * time.Second, time.Minute})
+		cell.Down.Trace = cell.Up.Trace
+		run, err := Run(s, Options{Seed: seed + 1, Controller: send.Controller{Net: idleNet}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		v, err := check.Run(s, run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lost += (v.Streams[0].AudioLossPct + v.Streams[1].AudioLossPct) / (2 * calls)
+	}
+	if lost > 9 {
+		t.Errorf("%.1f%% of the sound was lost", lost)
 	}
 }
