@@ -23,7 +23,9 @@ type Controller struct {
 }
 
 // Maker returns what estimates its legs.
-func (c Controller) Maker() forecast.Maker { return leg.Maker{Reactive: c.Reactive, Jittery: c.Net != nil} }
+func (c Controller) Maker() forecast.Maker {
+	return leg.Maker{Reactive: c.Reactive, Jittery: c.Net != nil}
+}
 
 // A spacing is how far apart reports and probes go at their most frequent.
 type spacing struct{ reports, probes forecast.Seconds }
