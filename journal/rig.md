@@ -49,3 +49,41 @@ A fixed limit on the generator's heap made it worse: on one machine, such a burs
 Of the 3,060 thin calls that the two others had in the lost region, 7 were late, though their generators were 200 to 500 ms behind.
 
 The digests' signatures are 14% of a generator, and the routers' polls 44%. Skipping polls while every peer is heard would save a quarter, and make the routers' own timers late.
+
+## A quarter, on one cell
+
+**The question:** does a cell of three carry its share of the whole, which is 75,000 calls and 268 new ones a second? **It does not, and once jammed it stayed so.** The run is void for the relays' part.
+
+At `f70ac2ca`: 20 relays on five machines, two of the relays starved, and 22 generators with 3,400 calls each. The coordinators were 70 to 130 ms apart, with 16,000 places each. It took 26 core-hours.
+One member was cut off with Virginia from 16 to 39 s. The hosts stole 0.5 to 1.7 cores from the median relays' machine and generator, and up to 5 from the worst.
+
+| Phase, in s | Count | Limit | Half | 90% | 99% | Last | Over 1.5 s | Set aside; late of those |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Virginia is cut off: thin calls resume | 6,272 | 0.70 | 0.85 | 1.29 | 1.78 | 8.93 | 5.5% | 13,307; 2,031 |
+| Paced and whole calls resume | 49 | 0.20 | 0.32 | 0.59 | 0.84 | 0.84 | 0 | 111; 5 |
+| Warsaw turns slow: thin calls resume | 6,425 | 0.70 | 0.81 | 1.03 | 3.04 | 5.59 | 1.8% | 3,542; 620 |
+| The longest gap of a call that was not hit | 44,020 | 0.16 | 0.38 | 1.07 | 1.46 | 2.96 | 0.12% | 9,860; 9,860 |
+| A new call is set up | 15,546 | 0.20 | 20 | 60 | 73 | 85 | **85%** | 10,133; 9,416 |
+| A report is stored | 23,211 | 0.15 | 4.7 | 11 | 23 | 40 | 68% | 39,616 never were |
+
+| Cores of 8, the median | Its process | The machine: computing | In the kernel | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|
+| A relay, of four on its machine, when calm | 0.69 | 1.4 | 1.3 | 0.8 | 4.1 |
+| A coordinator, in the first 15 s | 3.7 | 2.9 | 2.1 | 0.4 | 2.6 |
+| The same, jammed | 2.2 | 1.4 | 2.1 | 0.5 | 3.8 |
+| A generator, when calm | 4.2 | 3.4 | 1.0 | 1.1 | 2.3 |
+
+No acknowledged report was lost or doubled, no webhook was missing, no relay passed its second capacity, and no call was dropped untold. Calls under way went on through the jam.
+
+**The cell.** It took the ramp, 555 calls a second over shared connections, with no failure. With whole lives, connections began to fail by 9 s, before any fault and with 2.6 cores idle. So it was not short of CPU.
+From 60 s until the end at 130 it answered **no Hello and no report,** with all three members up. Clients failed 25,000 connections a second, and were hardly ever told to come back.
+The cause is not traced. Each generator had 20,000 sockets open, so the load's dials outlive their requests, which a browser bounds at six. A full listener frees a place only after 5 s, and those may all have gone to such dials. And all came from 22 addresses.
+
+**The relays.** 17 of the 20 fell over 100 ms behind at some time, though only two were meant to, and 39% of the generators' time was set aside. So these machines cannot hold the rig to 100 ms when their hosts are busy.
+
+### Before the run at full size
+
+1. Trace the jam on one machine, with `--connections` scaled down. Bound the load's dials as a browser does first, so that what is left is the product's.
+2. Bundles grow with generators times relays. With 88 generators, a relay takes and sends 17,600 a second, so put at most two on a machine, or send them each 10 ms.
+3. Start more machines than are needed, measure what is stolen from each, and give the generators the best.
+4. A long gap is set aside by its own time, and a short one has none. So the row of gaps flatters whenever much is set aside: read it with its last column.
