@@ -3,7 +3,7 @@ groups:
   - name: harborline-coordinators
     rules:
       - alert: NoCoordinator
-        expr: max(up{job="harborline-coordinator"}) == 0
+        expr: max by (cell) (up{job="harborline-coordinator"}) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No coordinator is up. Calls under way go on, but none can start."}
@@ -13,7 +13,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down. Replace it before you restart another (docs/coordinators.md)."}
       - alert: CallsNotSetUp
-        expr: max(harborline_coordinator_roster_ready) == 0
+        expr: max by (cell) (harborline_coordinator_roster_ready) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No majority of the coordinators can talk. Calls under way go on, but none can start."}
@@ -45,7 +45,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses one request for every twenty connections, as {{ $labels.result }} (docs/monitoring.md)."}
       - alert: ReportsNotStored
-        expr: max(harborline_coordinator_store_ready) == 0
+        expr: max by (cell) (harborline_coordinator_store_ready) == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "No coordinator can store reports, so they wait on their senders' devices."}

@@ -15,6 +15,19 @@ tests:
       - {alertname: CoordinatorDown, eval_time: 37m, exp_alerts: [exp_labels: {severity: ticket, job: harborline-coordinator, instance: c0}]}
       - {alertname: RelayDown, eval_time: 30m}
       - {alertname: RelayDown, eval_time: 37m, exp_alerts: [exp_labels: {severity: ticket, job: harborline-relay, instance: r, region: eu}]}
+  - name: one cell of two that is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="harborline-coordinator", instance="c0", cell="0"}', values: "1x100"}
+      - {series: 'up{job="harborline-coordinator", instance="e0", cell="eu"}', values: "1x30 0x70"}
+      - {series: 'harborline_coordinator_roster_ready{instance="c0", cell="0"}', values: "1x100"}
+      - {series: 'harborline_coordinator_roster_ready{instance="e0", cell="eu"}', values: "1x30 0x70"}
+      - {series: 'harborline_coordinator_store_ready{instance="c0", cell="0"}', values: "1x100"}
+      - {series: 'harborline_coordinator_store_ready{instance="e0", cell="eu"}', values: "1x30 0x70"}
+    alert_rule_test:
+      - {alertname: NoCoordinator, eval_time: 50m, exp_alerts: [exp_labels: {severity: page, cell: eu}]}
+      - {alertname: CallsNotSetUp, eval_time: 50m, exp_alerts: [exp_labels: {severity: page, cell: eu}]}
+      - {alertname: ReportsNotStored, eval_time: 50m, exp_alerts: [exp_labels: {severity: page, cell: eu}]}
   - name: a coordinator in trouble
     interval: 1m
     input_series:

@@ -1,4 +1,5 @@
 # The dashboard and the alerts expect these two job names, and a region label on each relay.
+# With several cells of coordinators, give each a label such as {cell: eu}, or the loss of a whole cell will not page.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
