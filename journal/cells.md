@@ -8,7 +8,7 @@ Five coordinators of 8 cores served a quarter of the target, and each held every
 
 | Option | Verdict |
 |---|---|
-| Front ends with no vote | Forwarding costs about as much as serving, and the log still has one limit. |
+| Front ends with no vote | They take the handshakes off the members, but the log still has one limit. |
 | A hash ring, or a directory of calls | To hand over a live name with its removals is a third consensus. |
 | The cell as a token's claim | A read or a `DELETE` has only the name, and two tokens could split a call. |
 | **A fixed list of cells for each label, and a hash of the name** | Chosen. A stale map costs time, and never gives a second home. To grow, a backend must use a new label. |
@@ -49,6 +49,7 @@ Member *i* prefers member *i* of the other cell. A party that asks all of one ce
 Each was found by reading, and has a test.
 
 - A relay's expired identity is renewed if the coordinators were down. One cell that had been down would have renewed a stolen one. Now every cell must excuse it.
+- The alerts took the best of all coordinators, so a whole cell could be down with no page.
 - A new cell doubted every id in `revoked.txt`.
 - Two cells that lost the same seconds gave `events.lost` the same id, and a receiver would have dropped one.
 
@@ -86,6 +87,30 @@ Each cell's three members shared one core of a quiet machine, with disks in memo
 | 36 | 1.0, 1.1, 1.3 | 33 to 34 | 17, 19, 20 | 53 to 54 |
 
 **Within 1 s at p99, eight cells carried about 160 calls a second, and one about 30: five times or a little more, where seven were wanted.** No answer was wrong or missing in any run, and every party knew of its removal within 0.6 s, even in overload.
+
+To see what the other seven cost it, one cell took all of 12 calls a second, on a core of a busier machine. These are its three members' cores together, in three runs in turn:
+
+| | Cores |
+|---|---|
+| Alone, with 2 relays | 0.66 to 0.76 |
+| Alone, with 16 relays | 0.73 to 0.79 |
+| Beside seven idle cells, with 16 relays | 0.83 to 0.87 |
+
+So the streams cost a coordinator about 0.03 of a core, and the larger fleet 0.01, whatever its own load. An idle cell already uses 0.25, which leaves a one-core cell 0.75 for calls. They take a sixth of that, which would make eight cells 6.6 times one.
+**The rest of the loss is not explained.** We suspect the machine, where 14 cores were busy in place of 2. The control is eight separate clusters side by side, and it was not run. Run it first.
+On coordinators of 8 cores the same 0.04 is half a percent, but that is a sum and not a run. So the streams were not made cheaper.
+
+### What forwarding costs
+
+Two such cells had `--any-cell 1`, which forwards half of all parties and `DELETE`s, or `0`. Each has two runs, in turn.
+
+| | Each to its own cell | Half forwarded |
+|---|---|---|
+| At 24 calls a second: CPU for each call, ms | 67, 72 | 71, 78 |
+| Set-up: median; p99, ms | 9, 10; 86, 114 | 13, 18; 198, 260 |
+| At 120, which is over twice what they carry: from asking for a `DELETE` until its party knew, at most, s | 0.57, 1.1 | 0.59, 0.60 |
+
+A forwarded call thus costs about 10 ms more, since its handshakes are made only once. A fifth overloaded run, with half forwarded, had 12 s there. Its load shared its cores with a compiler and ran up to 1.4 s late, and the pairs above were run to check it.
 
 ## Still to do
 
