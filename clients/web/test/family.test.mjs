@@ -1,7 +1,7 @@
 // A browser may reach a relay by IPv6, whose longer headers a cap on data must pay for.
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
-import {Connection} from '../src/connection.js';
+import {RelayConnection} from '../src/connection.js';
 import {Links} from '../src/worker/links.js';
 
 const RELAY = {index: 0, ip: '192.0.2.1', ip6: '2001:db8::1', port: 443, fingerprint: 'A'.repeat(95)};
@@ -21,7 +21,7 @@ test('packets are counted as IPv6 while a connection uses its relay\'s second ad
     addIceCandidate = ({candidate}) => learn(candidate);
   }});
   const worker = {postMessage: ({id, ipv6}) => links.family(id, ipv6)};
-  const links = new Links({postMessage: ({id, relay}) => relay && (connection = new Connection(worker, id).connect(relay))});
+  const links = new Links({postMessage: ({id, relay}) => relay && (connection = new RelayConnection(worker, id).connect(relay))});
   links.learn(RELAY);
   links.send(0, false, new Uint8Array(1));
   await connection;
