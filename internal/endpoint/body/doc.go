@@ -86,7 +86,7 @@
 // Group keys, a party's state and its messages go by a reliable channel for each pair, in Presence packets:
 //
 //	255 have [from bytes]       bytes: records, each after its length
-//	record = 0 (slots(1) key(16))...  |  1 flags(1: muted, camera off, screen) paused(1: sound, picture) since(ms)×2 track...  |  2 message  |  3 count  |  4 missed  |  5 pause(1)  |  6 wants  |  7 decoders(1: H.264, VP8, AV1)  |  8 mark  |  9 heard(1: by slot, for a recorder)  |  10 blurred(second)  |  11 why-paused(1: none, link, relay, device)  |  12 invitation
+//	record = 0 (slots(1) key(16))...  |  1 flags(1: muted, camera off, screen) paused(1: sound, picture) since(ms)×2 track...  |  2 message  |  3 count  |  4 missed  |  5 pause(1)  |  6 wants  |  7 decoders(1: H.264, VP8, AV1)  |  8 mark  |  9 heard(1: by slot, for a recorder)  |  10 blurred(second)  |  11 why-paused(1: none, link, relay, device)  |  12 invitation  |  13 steady(1)
 //	         0 0 (slots(1) key(16))...       adds keys that are from or for an extra place
 //	track  = flags(1: paused, closed, content×2, number×2) since(ms) length name
 //	mark   = length party stay(4) track frame (count (x(2) y(2))...)...
@@ -96,6 +96,7 @@
 // published, and its wants are whole too. "changed" has a bit for each stream that is wanted but not number 0, or the reverse.
 // "limit" is the most kbit/s of all its reader's packets to it, or 0.
 //
+// "steady" says whether its writer's path has room to spare, so that its pictures may be shown as soon as they are whole.
 // "invitation" is at most 1,024 bytes from one driver to the other, which replace the last. Pages open direct paths by it.
 // "why-paused" says what has run short, while its reader is sent no picture for the sake of sound. A record of an unknown kind is skipped.
 //

@@ -7,6 +7,9 @@ import "github.com/harborline/harborline/internal/endpoint/forecast"
 const (
 	// A path is steady once it has had steadyRate, which is more than the best picture takes, and under steadyLoss, for steadyAfter.
 	steadyRate, steadyLoss, steadyAfter = 2_800_000 / 8, 0.01, 4.0
+	// A radio link wanders before it stalls. So the rate must also keep steadyShare of its peak, which is forgotten at forgetPeak a second.
+	// Rates over widestPeak are measured too roughly to tell.
+	steadyShare, forgetPeak, widestPeak = 0.75, 0.05, 8_000_000 / 8
 	// steadyQueue is how much picture may then stand in each leg. It covers a driver's timer that is late.
 	steadyQueue = 0.008
 )
@@ -14,7 +17,8 @@ const (
 // Watch judges whether the path is steady, and so sets its pace. One that is never watched never is.
 func (p *Path) Watch(now Seconds) (steady bool) {
 	lapsed := now > p.watchedAt+steadyAfter
-	if narrow := p.Level() < steadyRate || p.Loss() > steadyLoss; lapsed || narrow || p.restless() {
+	p.peak = max(p.peak*(1-forgetPeak*(now-p.watchedAt)), min(p.Level(), widestPeak))
+	if narrow := p.Level() < max(steadyRate, steadyShare*p.peak) || p.Loss() > steadyLoss; lapsed || narrow || p.restless() {
 		p.restlessAt = now
 	}
 	p.watchedAt, p.steady = now, now > p.restlessAt+steadyAfter

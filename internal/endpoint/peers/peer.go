@@ -108,6 +108,8 @@ type Run struct {
 	Wants, Asked body.Wants
 	// Paused is why it last said that it sends no picture, and ToldPaused why we last said so.
 	Paused, ToldPaused event.Shortage
+	// Steady is what it last said of its path to us, and ToldSteady what we last said of ours.
+	Steady, ToldSteady bool
 	// Invitations are the last that we put in it, that came by it, and that our driver was shown.
 	Invitations struct{ Told, Came, Shown string }
 	// Curbed marks the last of those that lowered its limit by over half.

@@ -8,10 +8,10 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/frame"
 )
 
-// pictureWaits plays 22 s over a path of 40 ms, on which the sound captured at 8 s is late by so much.
+// pictureWaits plays 20 s over a path of 40 ms, on which the sound captured at 5 s is late by so much.
 // It returns how long each second's last picture was held after it was whole.
-func pictureWaits(t *testing.T, eager bool, late time.Duration) (waits [22]time.Duration) {
-	const transit, soundTick, pictureTick, lateAt = 40 * ms, 20 * ms, 40 * ms, 8 * time.Second
+func pictureWaits(t *testing.T, eager bool, late time.Duration) (waits [20]time.Duration) {
+	const transit, soundTick, pictureTick, lateAt = 40 * ms, 20 * ms, 40 * ms, 5 * time.Second
 	pace, lose := &Pace{ToPlay: 35 * ms, Eager: eager}, func(n uint32, why string) { t.Errorf("frame %d was lost: %s", n, why) }
 	sound, picture := New(event.Microphone, 0, pace, lose), New(event.Camera, 0, pace, lose)
 	offer := func(s *Stream, now, captured, tick time.Duration) {
@@ -19,7 +19,7 @@ func pictureWaits(t *testing.T, eager bool, late time.Duration) (waits [22]time.
 			s.Offer(now, 0, Frame{Played: frame.Played{Number: uint32(captured / tick), Captured: captured}})
 		}
 	}
-	for now := transit; now < 22*time.Second; now += ms {
+	for now := transit; now < 20*time.Second; now += ms {
 		captured := now - transit
 		if captured == lateAt+late {
 			offer(sound, now, lateAt, soundTick)
@@ -37,19 +37,19 @@ func pictureWaits(t *testing.T, eager bool, late time.Duration) (waits [22]time.
 	return waits
 }
 
-func TestAnEagerPartyHoldsPicturesOnlyAtFirstAndForTenSecondsAfterSoundWasLate(t *testing.T) {
+func TestAnEagerPartyHoldsPicturesOnlyForTenSecondsAfterSoundWasLate(t *testing.T) {
 	for _, c := range []struct {
 		name     string
 		eager    bool
 		late     time.Duration
-		from, to int // the seconds in which pictures are held, besides the first five
+		from, to int // the seconds in which pictures are held
 	}{
-		{"not eager", false, 0, 0, 22},
+		{"not eager", false, 0, 0, 20},
 		{"a little jitter", true, 30 * ms, 0, 0},
-		{"a resend", true, 70 * ms, 8, 18},
+		{"a resend", true, 90 * ms, 5, 15},
 	} {
 		for second, waited := range pictureWaits(t, c.eager, c.late) {
-			if held := second < 5 || second >= c.from && second < c.to; held != (waited > 0) {
+			if held := second >= c.from && second < c.to; held != (waited > 0) {
 				t.Errorf("%s: in second %d a picture waited %v", c.name, second, waited)
 			}
 		}
