@@ -41,6 +41,7 @@ require (
 	github.com/at-wat/ebml-go v0.19.4
 	github.com/bluenviron/mediacommon/v2 v2.11.0
 	github.com/emiago/sipgo v1.8.1
+	github.com/evanw/esbuild v0.28.2
 	github.com/gofrs/flock v0.13.2
 	github.com/icholy/digest v1.2.1
 	github.com/pion/opus v0.2.0

@@ -30,7 +30,7 @@ import (
 	"github.com/harborline/harborline/internal/sys/release"
 )
 
-//go:embed src page index.html example.html
+//go:embed src page index.html example.html selftest.html
 var sources embed.FS
 
 // Module is the endpoint's path in a Site.
@@ -39,7 +39,7 @@ const Module = "src/worker/endpoint.wasm"
 // A Site is files by their paths. Any static web server can serve it.
 type Site map[string][]byte
 
-// Build compiles the endpoint, and returns it among the other files.
+// Build compiles the endpoint, and returns it among the other files, whose scripts are bundled.
 func Build(ctx context.Context) (Site, error) {
 	wasm, err := compile(ctx)
 	if err != nil {
@@ -53,7 +53,7 @@ func Build(ctx context.Context) (Site, error) {
 		return err
 	})
 	site[Module] = wasm
-	return site, err
+	return site, errors.Join(err, site.bundle())
 }
 
 // Point tells the page where the coordinators are.

@@ -65,6 +65,12 @@ function unpackFunction(out, index, [ops, constants, labels, tables]) {
   }
 }
 
+/** @param {Uint8Array<ArrayBuffer>} start The first bytes of a packed module, which say how long it is. */
+export function lengthOf(start) {
+  const file = new Stream(start, PREAMBLE + 1);
+  return start.length > PREAMBLE + 5 ? file.number() + file.at : NaN;
+}
+
 /** @param {Uint8Array<ArrayBuffer>} packed */
 export function unpack(packed) {
   const file = new Stream(packed, PREAMBLE + 1);
