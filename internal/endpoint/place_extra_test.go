@@ -292,3 +292,47 @@ func TestExtraPartiesKeepTheirPlacesThroughTheCoordinatorsTroubles(t *testing.T)
 		}
 	})
 }
+
+// Ten names dial for either kind of place, move, sleep, crash, hang up and are removed, on a lossy network whose relays die in turn.
+func TestAtRandomThoseWhoAreLeftHearEachOtherAndNoKindHasMoreThanFour(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 6, func(w *world) {
+		w.upgrade()
+		w.standby, w.loss = w.newRelay("b", spareAddr), 0.03
+		for step := range 30 {
+			name, what := fmt.Sprint("p", w.rand.IntN(10)), w.rand.IntN(12)
+			if w.noPicture = w.rand.IntN(2) == 0; step < 8 || what < 4 {
+				w.dial(name, fmt.Sprint(name, w.rand.IntN(2))).who.TakesOver = what%2 == 0
+				continue
+			}
+			switch d := w.devices[w.rand.IntN(len(w.devices))]; what {
+			case 4, 5:
+				d.Hangup(d.now())
+			case 6, 7, 8:
+				d.off = !d.off
+			case 9:
+				w.remove(name)
+			case 10:
+				w.dead = []netip.AddrPort{relayAddr, spareAddr}[step%2]
+			}
+			w.run(time.Duration(w.rand.IntN(2500)) * time.Millisecond)
+		}
+		w.loss, w.dead = 0, netip.AddrPort{}
+		for _, d := range w.devices {
+			d.off = false
+		}
+		w.run(20 * time.Second)
+		var left []*device
+		kinds := map[bool]int{}
+		for _, d := range w.devices {
+			if !d.Done() && d.Err() == nil && !d.Hello().Leaving {
+				left = append(left, d)
+				kinds[d.extra()]++
+				d.listed()
+			}
+		}
+		if w.talk(w.Now()-time.Second, left...); max(kinds[false], kinds[true]) > 4 {
+			w.t.Errorf("by whether they have no picture, there are %v", kinds)
+		}
+	})
+}
