@@ -74,10 +74,13 @@ func (f Fare) mostLoss() float64 {
 	return 3*f.Loss + doubt
 }
 
-// scarce reports that sound or the floor needs every byte. With late feedback that is so well above the floor, since a
-// queue that a round adds to is not heard of for seconds.
+// scarce reports that sound or the floor needs every byte. That is so well above the floor where repair takes its part,
+// and with late feedback, since a queue that a round adds to is not heard of for seconds.
 func (f Fare) scarce() bool {
-	const floor, lateFloor = 250_000 / 8, 450_000 / 8
+	const floor, lateFloor, lossyFloor, lossy = 250_000 / 8, 450_000 / 8, 500_000 / 8, 0.05
+	if f.Loss > lossy && f.Measured() && f.rate() < lossyFloor {
+		return true
+	}
 	if f.Late {
 		return f.Measured() && (f.rate() < lateFloor || f.policed() > 0)
 	}
