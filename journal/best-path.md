@@ -1,7 +1,7 @@
 # A call finds its best path
 
 **Problem.** The population's trouble was all on access links. With the routes to most relays spoiled and one left clean, `2af154d0` has 20 more points of bad seconds
-than with clean routes. The design here brings that to about 5. It is behind the feature `legs`, which is off: [what remains](#before-it-is-switched-on) says why.
+than with clean routes. The design here brings that to 4.6, for an aim of 4. It is behind the feature `legs`, which is off: [what remains](#before-it-is-switched-on) says why.
 
 All figures are simulated, with 2 ms of jitter, on the outside population (`--bad-routes`) unless they say otherwise. "Cost" is a call's avoidable bad seconds less those
 of the same call with clean routes under `2af154d0`, so it includes whatever exploring costs. ± is one standard error.
@@ -27,7 +27,8 @@ The counts are from the records. The causes are from reading the rules beside th
 5. **A direct path** was compared with the home only, for 1.5 s, after 10, 20 and 40 s.
 
 **Stepping routes are not a matter of paths.** They cost 6.5 ± 2.0 on 28 calls. The same calls with each route held at its *mean* length cost 5.8 ± 1.8.
-A step of 0 to 45 ms adds 22 ms each way, and with clocks that nobody vouches for both ways count in the bound on a frame's age. We had expected the steps to be taken for queues. That is at most a point.
+A step of 0 to 45 ms adds 22 ms each way, and with clocks that nobody vouches for both ways count in the bound on a frame's age. We had expected the steps to be taken for queues. On 90 calls of seed 82 the steps cost 6.4 ± 1.5,
+and the mean length 6.7 ± 1.6. So `leg` and `clock` were given no rule for steps: what is left is distance, which no path avoids.
 
 ## The design
 
@@ -38,12 +39,72 @@ A step of 0 to 45 ms adds 22 ms each way, and with clocks that nobody vouches fo
 - **One price** (`seat/choose.go`). Each party tells the others its excess delay, loss and thinness for each relay, in bits that `2af154d0` ignores. All price every relay alike. The leader moves the call, and a party
   that has found the way out goes ahead. A large gain is taken on one party's word. A small one waits until all have tried the relay for faults. Going back has a toll, which doubles.
 - **The direct path** (`seat/bypass.go`) has no rounds: its media stands for them. It crosses both access links, so it is left when both parties find their own legs to the home better.
+- **A policer** (`survey/train.go`) passes any pair. A party whose media has met one sends another relay 28 Gauges at over twice its rate. If they pass, it is the route's. If the media suffers for them, it may be the access link's, and the next train costs twice as much.
+- **Over TCP** (`survey/reliable.go`) the media stands for the home's rounds. Another relay must show in nine rounds of ten that the access link is 2.5 times as wide, with no resend.
+- **Relief** (`survey/relief.go`). When a move leaves the trouble behind, the party's own two estimators start from what the Gauges showed, or from what the leg carried before.
+- **With late feedback** (`seat/blind.go`) no round tells anything for a second or two, so the call flees unmeasured to another region, by the rules of `2af154d0`.
+- **A link with no room beyond the floor** gets no round that nothing hints at, and no train.
 - **A relay** answers Gauges from a budget of 1% of its capacity, divided by seat, and sheds them before the MAC when it is squeezed or losing media. Loss is judged by Probes alone, so shedding moves nobody.
 - **The search in a shortage** is in [its own entry](slow-relays-draw-nobody.md).
 
 ## Figures
 
-The design was tuned on seeds 77 and 78. These are of `eaccb3e0`, on seeds 79 and 80, which were first run when it was done.
+These are of `263d8454`, on seeds 91 to 93, after tuning on 81 and 82. "Clean" is the same call with clean routes and the feature off, in the same build.
+
+| Cost in points | Calls | All | Throttled | Lossy | Slow | Stepping | Clean routes |
+|---|---|---|---|---|---|---|---|
+| Must | | 4 | 6 | 6 | 6 | 6 | 0 |
+| Seed 91 | 300 | 4.4 ± 0.5 | 6.8 | 3.5 | 3.4 | 3.9 | 0.6 ± 0.3 |
+| Seed 92 | 300 | 5.0 ± 0.5 | 6.7 | 4.0 | 4.2 | 5.3 | 0.7 ± 0.3 |
+| Seed 93 | 300 | 4.4 ± 0.6 | 4.5 | 3.3 | 4.6 | 5.4 | 0.2 ± 0.3 |
+| **Together** | 900 | **4.6 ± 0.3** | **6.0** | 3.6 | 4.0 | 4.9 | **0.5 ± 0.2** |
+| Without the calls whose relay also fails | 843 | 3.6 ± 0.3 | | | | | 0.5 |
+| `--plain-encoder`, seed 91 | 150 | 4.3 ± 0.6 | 5.5 | 3.0 | 4.1 | 5.1 | 0.1 ± 0.4 |
+| Seed 92 | 150 | 5.0 ± 0.8 | 7.1 | 3.9 | 3.7 | 5.6 | 0.5 ± 0.4 |
+| Seed 93 | 150 | 5.2 ± 0.9 | 5.8 | 5.8 | 3.1 | 6.0 | 0.5 ± 0.4 |
+
+**The mean and the clean routes miss, and throttled routes are at the limit.** Of the 4.6, one point is calls whose one clean relay also fails, and one is the length that stepping routes add. No choice of path mends either.
+Groups cost 6.2, direct pairs and groups 5.9, and calls with UDP blocked 8.2 on 35 calls. A call spends a median of 1.7 s on spoiled routes, and 6 s at the 90th percentile (49 calls, of which none ended on one).
+In `faults`' test, exploring takes 0.1% of a good call's bytes, 2 to 2.5% on a thin link, and 5.0% in the first 40 s behind an access link's policer.
+
+| Harder draws: seed 82's calls, changed so | Calls | At `eaccb3e0`'s design | Now | On clean routes, now |
+|---|---|---|---|---|
+| Throttled by a policer | 104 | 44.4 | 9.6 | |
+| UDP blocked | 160 | 13.9 | 7.0 | 0.3 ± 0.6 |
+| Feedback 1 to 2 s late from 3 s on, before the blind flight came back | 160 | 6.3 | 4.5 | |
+
+These were tuned on, and taken as each part was added. Our own generator, on new seeds (`sweep --population 180 --seed 6001 --bad-routes`), costs 7.7 for 12.3 on other seeds before: throttled or policed 10.7 for 33,
+three troubles in turn 16.5, and one that heals 14.6. The last two did not improve. Each change of route costs 3 to 5 points, and a call that heals spends its spell abroad.
+
+| Each change by itself | Gain |
+|---|---|
+| Trains | Policed routes: 44.4 to 21.2 |
+| The same, also when the leg is rationed, and a train that fails is tried again | 14.3, and then 10.3 |
+| Rounds over TCP | UDP blocked: 13.9 to 7.0 |
+| Relief | In two traced calls the picture is back in 0.3 s for 2 to 3. We had expected a point from that, but the population gains 0.0 ± 0.2, and we do not know why. |
+| A direct path is left only if Probes are spared its queue | Of 119 clean direct pairs, 62 left it. Now 40 do, most of them to follow a plan that left by itself, and only for as long. Their bad seconds on that seed did not change. Direct calls' clean cost is 0.3 ± 0.6 on the new seeds. |
+| Rounds from before a relay was left do not bring the call back | Two slow spells in turn, 12 seeds: 13.1% of bad seconds to 8.1% |
+| The blind flight | A spoiled region with late feedback: 50% of bad seconds and late failovers, to no worse than with the feature off |
+| No rounds on a thin link that is lossy | 242 calls with a cliff: 5.5% to 5.3%, and 5.0% with the feature off. Promises broke in 6, 5 and 2 of them, which needs a larger sample. |
+
+### With real processes
+
+`harborline lab` on `internal/proving/faults/testdata/routes`, with a build in which the feature is the default: one run each, on four busy cores. Routes spoil at 8 s and at 20 s.
+
+| Route | Bad seconds, off | On | On: moved at |
+|---|---|---|---|
+| Throttled | 40% | 10% | 9.5 and 21.6 s |
+| Lossy | 3%, and never moved | 0% | 21.1 s |
+| Slow | 3% | 13%, before the mend of old rounds | 8.2 and 20.4 s |
+| Stepping | 3% | 0% | Never |
+| Policed | 100% | 0%, in three runs | 1.8 and 1.9 s; one began on the clean relay |
+| Throttled, between two Chromium pages | Not run | Their target was back from 450 to over 1,500 kbit/s within 4 s. The encoder made only 830, so all counts as mush. | 9.9 and 23.1 s |
+
+This found that **real relays offered neither `Legs` nor `feature.Default`,** so the switch would have changed nothing outside the simulator. They now answer Gauges.
+
+### The first design
+
+It was tuned on seeds 77 and 78. These are of `eaccb3e0`, on seeds 79 and 80, which were first run when it was done.
 
 | Cost in points | Calls | All | Throttled | Lossy | Slow | Stepping | Time on a spoiled route, median | Never left |
 |---|---|---|---|---|---|---|---|---|
@@ -88,25 +149,25 @@ Our own generator (`sweep --population 180 --seed 5001 --bad-routes`) is harder:
 | Holding a seat open beside any poor direct path, and leaving it to the sender | 19 direct pairs still cost 16 points. The sender lends the relayed path the direct one's legs, so it sees no gain. The router now unlists the direct path. |
 | Dropping the estimator's proof of a thin rate after a move | 10.9 for 11.0. It still takes about 3 s to climb back, for some other reason. |
 | Crediting a delay only while the other relay's replies kept coming | A slow route was capped at 50 ms for seconds. Any packet now shows that the link has not stalled. |
+| Survey rounds made of Pings while Probes are held back | It passed the test that was in the way. But a sign of life may only tell alive from dead, so it was taken out unmeasured. |
+| A round at once for any long queue, rounds twice as fast, and three Gauges for four | Throttled 5.5 for 5.5, and slow 3.3 for 3.3 |
+| Taking a direct path to be wider by three times its spread | Clean direct calls 1.2 for 1.4, and those with bad routes 1.4 worse |
+| No rounds at all that nothing prompts | Clean routes 0.3 ± 0.2 for 0.5 ± 0.2, which is within chance. It would leave a quiet fault unseen. |
+| One train for each relay, and none for ten minutes once the media had suffered | Loss comes and goes behind any policer, so calls gave up before they had tried the clean relay, or after it had failed once by chance. |
 
-Only the first version that worked is on main, as `48a6c028`. The others were changes of a few lines to `survey/rate.go` and `compare.go`, and were not kept.
+Only the first version that worked is on main, as `48a6c028`. The others were changes of a few lines, and were not kept.
 
 ## Before it is switched on
 
-1. **The point on clean routes.** Try first without the rounds that nothing prompts. Then charge Gauges to the uplink's estimator, which does not know of them.
-2. **A policed route is not seen at all.** A pair passes in the bucket, and `Fare` takes `Level` and not `Policer`. It needs a train longer than the bucket, sent to the other relay only, or a trial move with an estimator that forgets the policer.
-   Shapers with a bucket are likely to hide the same way, so the lab's `tbf` may not confirm the throttled kind.
-3. **The climb after a move** takes about 3 s of mush. The estimator should be told that the leg's trouble was the route's, and the rate that the Gauges showed.
-4. **Over TLS only the shortest round trips count,** so loss and rate go unseen. Pages were not tried, nor real processes.
-5. **Tests with the feature on.** The long tests of `route` and `faults` were run so, and no others. These fail:
-   `TestAStrandedCallFindsTheSeatThatComesFree` ([why](slow-relays-draw-nobody.md#still-open)); one seed of `TestAGroupThatFailedOverInTwoHalvesComesTogetherAgain`, which keeps two seats, not traced;
-   and `TestACallInWhichNothingPlaysAsksAgainUntilAStandbyIsPrompt`, which holds probes back for a minute and expects Pings to choose the relay. The survey measures nothing by Pings, since late feedback does not hold them.
-   With feedback 1 to 2 s late it leaves a bad route within 15 s, where the old rules fled a lossy relay unmeasured. Check the fleets' late failovers for that. The mark of WF1 stops showing.
-6. The prices in `survey/price.go` repeat the plan's. Give them one owner. Add `--bad-routes` calls to `scripts/gate`.
+1. **Half a point on clean routes.** No one cause is left that 900 calls can show. Gauges are already charged to the uplink's estimator, but their echoes not to the downlink's.
+2. **Tests with the feature on.** TESTS
+3. The prices in `survey/price.go` repeat the plan's. Give them one owner. Add `--bad-routes` calls to `scripts/gate`, which says nothing while the feature is off.
+4. With late feedback a policed route gets no train, and is kept. A policer with a bucket of over about 15 kB passes a train, and costs one move for nothing.
 
 **The switch** adds `Legs` to `feature.Default`, and deletes:
 
-- all of `seat/rules.go`; the bursts of `probe.go` (`burst`, `bursted`, `lateRounds`, `suspectFor` and `lossCost`) and their part of `roundDue`; `Link.lagged`; the branches for `explorer == nil`;
+- all of `seat/rules.go`, `lossCost` and `suspectFor`, and the branches for `explorer == nil`. The bursts of `probe.go` and `seat/blind.go` stay, for late feedback;
 - `scouts` and its constants in `send/paths.go`, once no party of `2af154d0` need be served. Such a peer never says that a relay would be better.
 
-A page's direct lane needs no new rule: it is a direct path, which `bypass.go` leaves and the plan's toll prefers. `check()` can use Gauges with `Echo`.
+`route`'s tests give each party its features themselves, so add `feature.Default` in `world.join`.
+A page's direct lane needs no new rule: it is a direct path, which `bypass.go` leaves and the plan's toll prefers. The check before a call is [its own entry](check-before-a-call.md).
