@@ -160,7 +160,13 @@ Only the first version that worked is on main, as `48a6c028`. The others were ch
 ## Before it is switched on
 
 1. **Half a point on clean routes.** No one cause is left that 900 calls can show. Gauges are already charged to the uplink's estimator, but their echoes not to the downlink's.
-2. **Tests with the feature on.** TESTS
+2. **Tests with the feature on.** The long tests were run with `Legs` in `feature.Default`. Those of `route`, `faults`, `sweep` and the rest of `endpoint` pass (the last two at `f4deb702`), as do most others. These do not:
+   - `fleet`: `TestAFleetIsCalmBehindALimitThatSparesSomeParties` drops 5% in one window of four, for 1%, and did so in two builds. `TestTwentyThreeCallsFailOverOntoTwentyFourSeats` has one call of 200 resume in 2.0 s. Neither is traced.
+   - `sim`, on links of 56 to 140 kbit/s: `TestADeepBucketMisleadsOnlyOneTrial`, `TestAPictureComesBackWhenALinkBehindADeepBucketWidens` and `TestSoundIsThinnedOnlyAsFarAsTheLinkNeeds`. Each passed in an earlier build.
+     A bucket makes such a link read wide, so it may be explored. Calling it thin while the picture is paused only changed which cases fail.
+   - `promises` was run whole only at `f4deb702`. Three tests with late feedback failed, and pass in a later build: `TestAPolicerThatOnePathHasFoundHoldsForTheOther`, `TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut`
+     and `TestAPictureIsSharpSoonAfterItsLinkWidens`. They, `TestAGuessDoesNotDrawACallFromAPathThatServesWhateverChanceDoes` and `sim`'s `TestAnInitialWindowSavesTheSoundOfTheFirstSeconds` come and go from build to build.
+   - The marks of WF1 and T3x stopped showing in some builds.
 3. The prices in `survey/price.go` repeat the plan's. Give them one owner. Add `--bad-routes` calls to `scripts/gate`, which says nothing while the feature is off.
 4. With late feedback a policed route gets no train, and is kept. A policer with a bucket of over about 15 kB passes a train, and costs one move for nothing.
 
