@@ -112,13 +112,13 @@ func TestARegionThatTheHealthyRelaysCouldNotTakeOverIsATrouble(t *testing.T) {
 func TestStatusSaysWhyRelaysTurnPartiesAway(t *testing.T) {
 	shared, spent := entry("a", 1, 1, 1), entry("b", 1, 9, 1)
 	shared.Strain = &table.Strain{Refused: map[table.Cause]uint64{table.OverShare: 4}}
-	spent.Strain = &table.Strain{Used: 0.94, Full: table.NoCores}
+	spent.Strain = &table.Strain{Used: 0.94, Full: table.NoCores, CeilingKbps: 2300}
 	f := combine([]Coordinator{{table: []table.Entry{shared, spent}}})
 	if len(f.Troubles) != 1 || !strings.Contains(f.Troubles[0], "--address-share") {
 		t.Errorf("troubles are %q", f.Troubles)
 	}
 	var out strings.Builder
-	if f.Print(&out); !strings.Contains(out.String(), "94%") || !strings.Contains(out.String(), table.NoCores.Advice()) {
+	if f.Print(&out); !strings.Contains(out.String(), "94%, ceiling 2300") || !strings.Contains(out.String(), table.NoCores.Advice()) {
 		t.Errorf("it prints:\n%s", &out)
 	}
 }

@@ -43,6 +43,9 @@ func (r Relay) budget() string {
 	if r.Strain == nil {
 		return "-"
 	}
+	if kbps := r.Strain.CeilingKbps; kbps != 0 {
+		return fmt.Sprintf("%.0f%%, ceiling %d kbit/s", 100*r.Strain.Used, kbps)
+	}
 	return fmt.Sprintf("%.0f%%", 100*r.Strain.Used)
 }
 
