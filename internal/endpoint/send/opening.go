@@ -47,7 +47,7 @@ func (s *Sender) endOpening(slot wire.Slot) {
 
 // Greetings are asked for far oftener than a round trip, and would by themselves fill 64 kbit/s. So each step of the
 // handshake is repeated on a path after firstRepeat, and then after each laterRepeats. A direct one, which no call waits for, has only rareRepeats, as has any Presence behind a queue.
-const firstRepeat, laterRepeats, rareRepeats = 150 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond
+const firstRepeat, laterRepeats, rareRepeats = 70 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond
 
 // A greeting is the last that was sent by a path.
 type greeting struct {

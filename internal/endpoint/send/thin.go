@@ -270,7 +270,7 @@ func (t *thinness) followOpening(now forecast.Seconds, r reading) {
 	case tested, late, r.heard > t.since+stands:
 		t.stage, t.since, t.wait = roomy, now, 0
 	case r.overdue:
-		if t.stage = doubted; r.deep || r.slowBack {
+		if t.stage = doubted; r.deep || r.slowBack && r.jammed {
 			t.room = leastRoom
 		}
 	}
