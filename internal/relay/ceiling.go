@@ -97,10 +97,14 @@ func (c *ceiling) tick(b *budget) {
 // binding is the ceiling that every party has had time to hear of.
 func (c *ceiling) binding() int { return slices.Max(c.lately[:]) }
 
-// forNewcomers is lower than the ceiling while that has just fallen. A relay that is half as full again has two older calls for each that has come.
-func (c *ceiling) forNewcomers() int {
-	told := sharpnessUnder(c.told).Bits
-	unheard, kbps := sharpnessUnder(slices.Max(c.lately[:hearTicks])).Bits-told, c.told
+// forNewcomers is lower than the ceiling while that has just fallen, unless the overdraft covers those that have yet to hear.
+// A relay that is half as full again has two older calls for each that has come.
+func (c *ceiling) forNewcomers(b *budget) int {
+	heard, told := sharpnessUnder(slices.Max(c.lately[:hearTicks])), sharpnessUnder(c.told).Bits
+	if heard.Bits <= told || b.fits(heard, 1+overdraft) {
+		return c.told
+	}
+	unheard, kbps := heard.Bits-told, c.told
 	for kbps > leastKbps && sharpnessUnder(kbps).Bits > told-2*unheard {
 		kbps = max(kbps-stepKbps, leastKbps)
 	}

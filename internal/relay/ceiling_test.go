@@ -168,3 +168,16 @@ func TestCallsOnWideLinksStaySharpAtHalfAsManyAgainAndNeverPassTheOverdraft(t *t
 		t.Errorf("greedy calls under a ceiling of %v take %.2f of the budget", kbps, use)
 	}
 }
+
+func TestCallsThatComeOneByOneAreToldWhatTheOthersAre(t *testing.T) {
+	r := squeezable(t)
+	var seated []*caller
+	for len(seated) < 150 {
+		c := r.caller(r.addrs, 0)
+		if kbps, ok := c.offer(feature.Ceilings, wire.Failover); !ok || int(kbps) != r.Strain().CeilingKbps {
+			t.Fatalf("call %d is told %d, and the others %d", len(seated), kbps, r.Strain().CeilingKbps)
+		}
+		seated = append(seated, c)
+		r.wait(tickEvery, keepAlive(seated))
+	}
+}

@@ -21,7 +21,7 @@ type standing struct {
 
 func (r *Relay) publish() {
 	r.ceiling.fit(&r.budget)
-	s := &standing{config: &r.config, budget: r.budget, browsers: r.browsers.taken, ceiling: r.ceiling.told, newcomers: r.ceiling.forNewcomers(),
+	s := &standing{config: &r.config, budget: r.budget, browsers: r.browsers.taken, ceiling: r.ceiling.told, newcomers: r.ceiling.forNewcomers(&r.budget),
 		load: table.Load{Calls: r.calls, Reserve: r.config.Reserve, Health: r.gauge.rounded(), Draining: r.draining}}
 	s.load, _ = s.loadBeside(bill{})
 	r.standing.Store(s)
