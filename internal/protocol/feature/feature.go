@@ -35,20 +35,21 @@ const (
 
 // Default is what a node offers unless it is told to offer more.
 //
-// Ceilings and SoundMark let a relay hold half as many calls again, and Legs lets a call leave a bad route. Each is off until both of its
+// Legs lets a call leave a bad route. It is off until both of its
 // ends are whole and measured: add it here then. Until then, --features turns it on for a trial. See journal/protocol-features.md.
 const Default Set = 0
 
 // Calm takes a call's watches and check-ins from the coordinators. Relays and coordinators always offer it, and a party's offer is the switch.
 // It is off until its requests, about one a second, have been run through the population's bad links: add it to Live then. See journal/calm-calls.md.
 
-// Window takes the sound that is lost in 40 s at 100 kbit/s from 29% to under 1%. It is off until it is shown to cost ordinary calls
-// nothing: add it to Live then. See journal/initial-window.md.
+// Window takes the sound that is lost in 40 s at 100 kbit/s from 29% to under 1%. It is off because an ordinary call's picture starts a round
+// trip later, which costs 0.1 points of bad seconds. Add it to Default with the next change that redraws calls, if that is accepted. See journal/initial-window.md.
 
 // Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
 // calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
 // So does ExtraPlaces, which a real relay offers too. See journal/extra-places.md.
-const Live = Regions | Blur | ExtraPlaces
+// Ceilings and SoundMark change nothing until a relay is given a second capacity. See journal/ceilings-in-the-plan.md.
+const Live = Regions | Blur | ExtraPlaces | Ceilings | SoundMark
 
 var names = []string{"ceilings", "sound-mark", "legs", "blur", "extra-places", "calm", "window", "relayed-only", "regions"}
 
