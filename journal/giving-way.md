@@ -42,6 +42,8 @@ With no `squeezed`, `herd`, `region-loss` and `surge` give the same figures as `
 
 ## The cliff at 1.5 times
 
+[A later entry](ceilings-in-the-plan.md) moved this cliff, changed what a ceiling means, and built what a real relay needed. It has what is left.
+
 We guessed that a ceiling would be about two thirds of the full rate. But packets bind before bits: sound and feedback go on, and each frame takes a packet. So 1.5 times gives 950 to 1,150 kbit/s.
 A second counts as bad if its picture is under 1,000 on a link with room for more, and light calls' scores do not show that. These are 12 to 16 whole calls among 60, on one simulated relay, for 30 s:
 
@@ -53,14 +55,3 @@ A second counts as bad if its picture is under 1,000 on a link with room for mor
 
 The target is 3 points. A ceiling of 1,300 at 1.5 times takes 13% more than the budget, which is 85% of the machine. Ceilings bound bursts, so that may be safe, but it stakes sound on sharpness and must be measured on a real relay first.
 The other ways are fewer packets under a ceiling, a cheaper packet, or a default of 1.35 times. The packets of a call under a ceiling are themselves an estimate: count them.
-
-## Still to build, before a real relay squeezes
-
-1. Enforce the ceiling in `kernel/forward.c`. It needs one word for the relay, and for each party a flag and a due time, shared as its rate's is.
-2. Set `Config.Squeezed` in `relay/server`: to `--capacity` if the operator gave that, so that it stays the hard limit, and otherwise to 1.5 times what the machine carries. An operator needs a flag for both numbers.
-   The kernel's maps, and the limits on connections and sessions, are sized by `Capacity`, and must go by the larger number. So must the grant that a relay asks of its identity, since coordinators hold both numbers to that.
-3. Send sound in packets of its own under a ceiling. It is spared only if it is marked.
-4. A Ping does not say whether its party obeys, so an old party is told of room that it may then be refused. Measure a fleet that is half upgraded.
-5. Pass `squeezed` and the feature to `lab` and `load`. Their thin calls are booked at full rate, and offer nothing.
-6. Show the ceiling in `status` and a metric. It is in the entry already. `FleetFull` must then go by the second capacity.
-7. Run both scenarios at full scale.

@@ -51,4 +51,3 @@ The ceiling was first put only in Admit and Pong. A calm party sends neither Joi
 
 ## Still to do
 
-A ceiling is kept by the party's one limit on all that it sends, so it also holds down a direct path while the party has a seat. It belongs in the plan, as a property of the paths through that relay.

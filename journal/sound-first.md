@@ -66,7 +66,7 @@ Our wrong guess was that the picture's frames did the harm throughout. In the fi
 2. A busy machine or a far coordinator also makes joining slow. The tests with real processes and pages have not been run with it.
 3. Blank calls rose by 4 in 500, mostly those that begin in a fade.
 
-**Do this first:** delete `send/opening.go`, and give every call an initial window, as TCP has. Send the key frame at the floor, and little more until there is news of it or that is overdue.
+[The initial window](initial-window.md) has since replaced it, as this entry advised: delete `send/opening.go`, and give every call an initial window, as TCP has. Send the key frame at the floor, and little more until there is news of it or that is overdue.
 It needs no hint, so it also serves pages, direct paths and links of 130 to 150 kbit/s, which the hints miss. It redraws every call, so land it with the next change that does.
 
 ## Still open
