@@ -99,6 +99,7 @@ func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) read
 		back := s.log.Back(now, slot)
 		r.thinBack = back.Fall == 1 && back.To < pauseUnder
 	}
+	r.shared = !onlyOurs
 	r.muted = onlyOurs && now >= s.short.mutedAt.Seconds()
 	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
 	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
@@ -113,6 +114,9 @@ func (s *Sender) bundle(slot wire.Slot, by *flight.Path) int {
 	frames := 1
 	if s.peers[slot].thin.paused() {
 		frames = s.short.sound.Frames
+	}
+	if s.Thin(slot) && s.party.Len() > 1 { // the sound may not be thinned, and the others' takes the same link
+		frames = plan.SoundFor(leastRoom).Frames
 	}
 	if s.squeezed(slot) || s.peers[slot].thin.stage == opening && s.out.Windows[slot].Full() {
 		frames = max(frames, squeezedBundle)

@@ -56,8 +56,8 @@ type reading struct {
 	backlog bool
 	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
 	jammed, thinBack bool
-	// muted says that the thinner leg has no sound to carry.
-	muted bool
+	// muted says that the thinner leg has no sound to carry, and shared that it carries others' too.
+	muted, shared bool
 	// While the path opens, overdue says that there should have been more news by now, and slowBack that all from the peer is late.
 	overdue, slowBack bool
 }
@@ -339,6 +339,9 @@ func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	switch under, _ := r.needs(); {
 	case r.queued && r.last < under:
 		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
+		if r.shared { // but little room is left to drain it, and the others send theirs
+			t.wait = longestRest
+		}
 	case r.heard > t.since+plan.Interval:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	}
