@@ -63,6 +63,7 @@ In the lab, on four cores of a busy machine, with the kernel's path. A relay's b
 | The second row again, on cores that we had overloaded | 59 | 989 | 4.1 |
 
 Nearly all the bad seconds are a newcomer's first two or three. While the older calls have yet to hear of a lower ceiling, it gets far less, unless the overdraft covers them. On so small a relay every call is such a storm.
+After these runs that cut was doubled. When half of a small simulated fleet died, media had asked for 100.5% of the busiest machine, and now asks for 98%. That leaves little slack: a relay that could tell its parties at once would need no such cut.
 
 **With pages the must is not shown.** One call of two pages, alone on a relay with two thirds of its cost, had 16% bad seconds: the first five, while its lone first party was booked as a typical call, and then about two in 38.
 Its control had 67%, since two pages at full rate were too much for our cores. So was a run beside two native calls. Run the scenario with `--browsers` on an idle machine.

@@ -98,14 +98,14 @@ func (c *ceiling) tick(b *budget) {
 func (c *ceiling) binding() int { return slices.Max(c.lately[:]) }
 
 // forNewcomers is lower than the ceiling while that has just fallen, unless the overdraft covers those that have yet to hear.
-// A relay that is half as full again has two older calls for each that has come.
+// Halfway to being half as full again, a relay has four older calls for each that has come.
 func (c *ceiling) forNewcomers(b *budget) int {
 	heard, told := sharpnessUnder(slices.Max(c.lately[:hearTicks])), sharpnessUnder(c.told).Bits
 	if heard.Bits <= told || b.fits(heard, 1+overdraft) {
 		return c.told
 	}
 	unheard, kbps := heard.Bits-told, c.told
-	for kbps > leastKbps && sharpnessUnder(kbps).Bits > told-2*unheard {
+	for kbps > leastKbps && sharpnessUnder(kbps).Bits > told-4*unheard {
 		kbps = max(kbps-stepKbps, leastKbps)
 	}
 	return kbps

@@ -339,7 +339,7 @@ func (t *thinness) followBurst(now forecast.Seconds, r reading) {
 	switch under, _ := r.needs(); {
 	case r.queued && r.last < under:
 		t.stage, t.since, t.wait = thin, now, min(longer(t.wait), longestRest/2) // it costs less than a trial
-		if r.shared { // but little room is left to drain it, and the others send theirs
+		if r.shared {                                                            // but little room is left to drain it, and the others send theirs
 			t.wait = longestRest
 		}
 	case r.heard > t.since+plan.Interval:
