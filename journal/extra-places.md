@@ -69,7 +69,7 @@ That and another now end early, which the same profile puts at about 1.3%. The w
 
 - An entry that opened the places at every founding redrew most simulated records, since followers then applied the first Joins sooner. It now waits for a party that offers the feature.
 - A relay counted every three copies as a packet against a party's 10 Mbit/s, so a sender to seven had a third of that, and lost sound at 4 Mbit/s. Only a test with large frames showed it. A copy for each extra place is now free there, and paid for in the seat's booking.
-- A relay's test spoiled a header with the very bit that now means wide, and failed for a quarter of an hour unnoticed.
+- A relay's test spoiled a header with the very bit that now means wide. It was not among those run first, and so failed on main for a while.
 
 ## Still to do
 
