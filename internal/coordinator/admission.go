@@ -59,7 +59,7 @@ func (s *server) paces(rank admission.Rank) bool {
 
 // awaitSpareTurn is for a request that only saves its party some time. It is refused at once while others queue, and takes no newcomer's place.
 func (s *server) awaitSpareTurn(r *http.Request) *refusal {
-	if s.queue.Status(admission.Newcomer).Refusing > 0 {
+	if s.turnsNewcomersAway() > 0 {
 		return busy()
 	}
 	return s.awaitTurn(r, admission.Newcomer, 0)

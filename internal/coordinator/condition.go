@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
-	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/ops/overview"
@@ -36,7 +35,7 @@ func (s *server) condition() condition {
 	if s.listener.bars() {
 		troubles = append(troubles, "it turns every party away, since its connections are all in use: raise --max-connections, or find who holds them")
 	}
-	if s.queue.Status(admission.Newcomer).Refusing > refusingFor {
+	if s.turnsNewcomersAway() > refusingFor {
 		troubles = append(troubles, "it is making new calls wait, since it has too much to do: give the coordinators more cores")
 	}
 	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: troubles, leader: store.Leader && !sick}

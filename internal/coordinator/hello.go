@@ -85,6 +85,9 @@ func (s *server) awaitHello(w http.ResponseWriter, r *http.Request, h meet.Hello
 	if h.Scout {
 		return s.awaitSpareTurn(r)
 	}
+	if fromPage(r) {
+		s.pages.Add(visitOf(r.Context()).from)
+	}
 	refused := s.awaitTurn(r, rankOf(visitOf(r.Context()), h), h.Waited())
 	if refused != nil && fromPage(r) && refused.ComeBackMs > int(muteAfter.Milliseconds()) { // a page cannot close its own
 		w.Header().Set("Connection", "close")

@@ -100,7 +100,7 @@ type doorway struct {
 
 // guard also shortens the kernel's queue, which no rank reaches into. A coordinator behind seconds of parties there would
 // give up and dial again, for ever. One whose SYN is dropped only has to repeat it.
-func (d *listener) guard(l net.Listener) net.Listener {
+func (d *listener) guard(l net.Listener) *doorway {
 	if raw, err := l.(*net.TCPListener).SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { syscall.Listen(int(fd), max(d.size()/backlogShare, leastBacklog)) }) // or it stays as the system set it
 	}
@@ -230,9 +230,13 @@ type visitKey struct{}
 
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
+func sourceOf(conn net.Conn) netip.Addr {
+	return ration.Source(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+}
+
 // enter is the server's ConnContext hook.
 func (d *listener) enter(ctx context.Context, conn net.Conn) context.Context {
-	v := &visit{conn: conn, came: time.Now(), from: ration.Source(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())}
+	v := &visit{conn: conn, came: time.Now(), from: sourceOf(conn)}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inside[conn], d.newest = v, v

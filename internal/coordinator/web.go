@@ -21,6 +21,7 @@ func (s *server) serveWeb(c Config, failed chan<- error) (*http.Server, error) {
 		return nil, explainListen(err, "--web")
 	}
 	listener, web := s.listener.guard(tcp), s.newAPI(s.webRoutes(), secure, admission.Unsorted)
+	listener.Listener = strainer{tcp, s.shedsPage}
 	go func() {
 		if secure == nil {
 			failed <- web.Serve(listener)

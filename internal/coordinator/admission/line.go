@@ -190,13 +190,22 @@ func (l *line) refuse(now time.Time, w *waiter) {
 	l.remove(w)
 }
 
-// book returns how long one that is turned away should stay away. So however many wait, they come back at the same pace:
-// seldom while the backlog is long, and soon as it ends.
-func (l *line) book(now time.Time, surplus bool) time.Duration {
+func (l *line) count(now time.Time, surplus bool) {
 	l.refused++
 	if l.refusing.note(now); !surplus {
 		l.overrun.note(now)
 	}
+}
+
+// stands reports whether it has long had somebody in it.
+func (l *line) stands(now time.Time) bool {
+	return len(l.byTurn) > 0 && now.Sub(l.began) >= standsAfter
+}
+
+// book returns how long one that is turned away should stay away. So however many wait, they come back at the same pace:
+// seldom while the backlog is long, and soon as it ends.
+func (l *line) book(now time.Time, surplus bool) time.Duration {
+	l.count(now, surplus)
 	gap := time.Duration(float64(time.Second) / (l.rate(now) * spareTries))
 	wait := max(l.booked.Sub(now)+gap, soonest)
 	if wait > l.latest {

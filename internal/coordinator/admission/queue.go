@@ -51,6 +51,8 @@ const (
 	mostPassedOver = 15
 	// With longLine waiting for each turn, which is about 30 ms of work, the queue is Busy for BusyFor.
 	longLine = 32
+	// With shortLine waiting for each turn, the cores have work enough until more has been let in.
+	shortLine = 4
 	// BusyFor also follows a refusal.
 	BusyFor = 5 * time.Second
 )
@@ -86,6 +88,8 @@ type Queue struct {
 	passing int
 	// busy is when the lines were last long, or refused anyone.
 	busy time.Time
+	// shed and spared are when Sheds last said yes, and no.
+	shed, spared time.Time
 }
 
 // New returns an empty Queue.
@@ -196,6 +200,24 @@ func (q *Queue) Refuse(rank Rank) Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return Refusal{q.lines[rank].book(time.Now(), false)}
+}
+
+// Sheds reports whether to drop a stranger's connection before it has joined a line. That begins once Unsorted or Newcomer has stood,
+// and then keeps them short. Some pass however long they are, so that the newcomers who can say what they are do not shut out the rest.
+func (q *Queue) Sheds() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now, pages, newcomers := time.Now(), &q.lines[Unsorted], &q.lines[Newcomer]
+	overloaded := now.Sub(q.shed) < Patience || pages.stands(now) || newcomers.stands(now)
+	short := len(pages.byTurn)+len(newcomers.byTurn) <= shortLine*q.config.Turns
+	owed := now.Sub(q.spared).Seconds()*newcomers.rate(now) >= 2
+	if !overloaded || short || owed {
+		q.spared = now
+		return false
+	}
+	q.shed, q.busy = now, now
+	pages.count(now, false)
+	return true
 }
 
 // Busy reports whether the lines have lately been long.
