@@ -76,7 +76,7 @@ When every coordinator restarts, everyone's digests stop together, and everyone 
 |---|---|---|
 | A second lapse starts a watch that lasts 20 s, at every coordinator | 14.2 | 2.5 |
 | It lasts until the next digest, at one. A Hello that fails waits 2 to 30 s. | 6.8, 5.7, 5.7, 8.3 | 2.1 to 2.4 |
-| That Hello is not hedged | 2.8 | 1.3 |
+| That Hello is not hedged (`6d64ed06`) | 2.8 | 1.3 |
 
 We first blamed digests that came late under the herd, and then the load's stand-in relays. Digests were back 2 s after the kill, and the parties had stopped asking a second later.
 What went on for 10 s was handshakes with no request: the load, like a browser as far as we know, finishes a connection that its page has given up.

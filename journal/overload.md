@@ -12,7 +12,7 @@ Load past the limit showed these at `2af154d0`.
 | LS1 | 200 reads of one busy call took 4 GB | Each read the call, and then waited for a turn | The store stops at 1 MB, and the call is read again with a turn (`ecb348ce`). |
 | LS2 | A removed party heard on for 24 s | | [Proofs](removal-proofs.md) |
 | LS3 | A surge cost the majority, which stayed lost | Coordinators' new connections waited behind seconds of parties in the kernel's queue | That queue is an eighth of the places. Newcomers are refused at once, and so no longer fill the places. |
-| LS4 | Joins took 44 s after every coordinator restarted | The roster is founded anew, and recalls every call at a pace that takes no account of the load | **Open.** See below. |
+| LS4 | Joins took 44 s after every coordinator restarted | The roster is founded anew, and recalls every call at a pace that takes no account of the load | Mended for [calm calls](#with-nine-pages-in-ten), and otherwise **open.** |
 | LS5 | 250 listings held up joins for 22 s | A turn only said when one began | Slots, held while a page is made and encoded, and not while it is sent |
 | LS6 | A leader with syncs of 2.5 s led on for 20 s | Its pace was the median of 15 writes | Writes that have all been slow for 1.5 s count too (`9b6c56e7`). |
 | LS7 | A party that hung up in a busy room left by `timeout` | A stay that is leaving is waited for only 5 s from the roll, heard or not | The reason is then `hung_up` (`8719c9e8`). |
@@ -151,3 +151,41 @@ Putting requests first within one line did less well: 527 handshakes for 500 par
 This code's run beside the last founded a new roster, and is no comparison. The coordinator's long tests did not finish with the change.
 
 A restart founded a new roster in 3 of 11 runs, apparently by chance. That adds the recall of every call to the herd, so compare only runs that agree in it. Try the two ranks again on a quiet machine. They alone will not reach 5 s.
+
+## With nine pages in ten
+
+**At five times the rate a removal now takes about a second, and with [calm calls](calm-calls.md) joins wait 3 to 4 s after every coordinator restarts. A cell finishes 50% of what it can during such a surge, and 64% over the surge and its backlog, where it must keep 80.**
+The load's pages are now [true to a browser's](a-calls-cost.md). Three coordinators shared one core, where they can finish about 90 parties a second, and all runs but the first row's had `--features calm`.
+
+    COORDINATORS=3 CORES="4 4 4" LOAD_CORES=5-7 scripts/throng 0.1 --calls 20 --rate 160 --length 2s --wait 1s --preview 1s --duration 20s --processes 3 --features calm
+
+| 20 s of surge | Calls offered a second | Placed; finished, a second, in its last 15 s | The same in all, by 45 s after it | A party knew of its removal by, s |
+|---|---|---|---|---|
+| `975351aa`, on a machine of its own | 200 | | 1,720; 980 and 2,160; 1,320 | 1.1, 1.1 |
+| As `6d64ed06`, there | 200 | 30; 10 and 45; 22 | 2,540; 1,760 and 3,480; 2,800 | 2.3, 0.7 |
+| As `d4dad40a`, on a busy machine, as are the rest | 150 | 47; 34 | 4,383; 3,186 | 0.6 |
+| With strangers reset, and `f70ac2ca` | 160 | 52; 45 | 4,989; 3,733 | 0.8 |
+| With strangers reset, without it | 160 | 46; 37 | 4,020; 3,280 | 0.8 |
+
+Each figure is one run, and like runs differed by a third, so **none of the last three rows is shown to be better than another.** The host was short of CPU in the first run of each of the first two rows.
+A herd of 3,000 on two cores was all in after 13.3 and 17.8 s as `6d64ed06`, 19.6 and 17.2 with both changes, and 17.0 and 15.9 with strangers reset alone.
+
+What changed:
+
+- **A handshake ranks below its request** (`5f1236a5`, which is `f108750a` again). It was still not timed by itself.
+- **A newcomer that is told when to come back asks nobody else** (`d4dad40a`). A member gives a time only if the leader says that no other has room. Scouts and token checks are refused at once, and book no turn.
+- **Strangers are reset.** To hear a page out and turn it away takes a handshake and four requests, about 2.4 ms of the 14 that its stay costs there. At five times the rate that alone is two thirds of the core.
+  A reset takes 70 µs. An address that has said Hello is still heard, so hang-ups and reports no longer wait among the newcomers. The price is that pages which have never been heard get in by chance, and not by how long they have waited.
+
+### What bounds it
+
+A page cannot tell a reset from an outage, and must join within 5 s of an outage's end. So each that waits tries about every 1.5 s, and the resets took 16% of the core after 10 s of surge, which grows with the backlog.
+Chance also lets in halves of calls, whose waiting is work that finishes nothing.
+
+We thought of holding a refused connection for 2 s, so that the page could know a refusal by its length. But Windows is known to take about that long to report a port that is closed, so it was not built.
+What is left is to let a page that has waited 10 s try only every 10 s, which gives up the 5 s for those pages, or to have a balancer in front drop the SYNs.
+
+### The restart
+
+On the machine of its own, under 4,000 calm calls, the slowest set-up took 2.7, 3.2 and 11.8 s. In the last the host was short of CPU. With strangers reset it took 3.9 s, once, on the busy machine.
+Parties without `calm` are as before: three runs of `975351aa`, with true pages, had not finished after 100 s. No run founded a new roster, so the recall is untouched and untimed. It still has each party ask every coordinator.

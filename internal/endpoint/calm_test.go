@@ -155,7 +155,7 @@ func TestACalmCallAsksNothingOfCoordinatorsThatHaveComeBack(t *testing.T) {
 	}
 	w.run(15 * time.Second)
 	for _, d := range in {
-		d.deaf = true // as if they had too much to do
+		d.cut = [3]bool{true, true, true} // as if they had too much to do
 	}
 	for _, n := range w.registrars {
 		n.down = false
