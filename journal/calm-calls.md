@@ -86,5 +86,6 @@ What went on for 10 s was handshakes with no request: the load, like a browser a
 Add `Calm` to `feature.Live`. First:
 
 - Run the population with it. `proving/sim` and `proving/fleet` do not yet hand digests to their relays, so nothing shows what a request each second does to a thin link, or how often real links lapse.
-- `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoHandshakeIsAnswered` waits for a watch before it removes anyone. `security/calm_test.go` has its twin, which can then take its place.
+- `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoHandshakeIsAnswered` waits for a watch before it removes anyone, and so fails. The other security tests of removals and stolen keys passed with it on, once. `security/calm_test.go` has its twin, which can then take its place.
+- Make a call between real browsers with it. The page runs the same code, but none has.
 - The manual's lines on watches, and V1 among the known issues, need the table above.

@@ -189,3 +189,11 @@ What is left is to let a page that has waited 10 s try only every 10 s, which gi
 
 On the machine of its own, under 4,000 calm calls, the slowest set-up took 2.7, 3.2 and 11.8 s. In the last the host was short of CPU. With strangers reset it took 3.9 s, once, on the busy machine.
 Parties without `calm` are as before: three runs of `975351aa`, with true pages, had not finished after 100 s. No run founded a new roster, so the recall is untouched and untimed. It still has each party ask every coordinator.
+
+### The jam on real machines
+
+[The rig's cell jammed](rig.md) at `f70ac2ca`, with idle cores. The load's pages then began a new connection for each request that found none ready, and finished those that they had given up. They now dial each coordinator once at a time, and give each try longer, as a page does.
+**That is not shown to be the cause.** With 256 places, 22 addresses and the listeners full, on loopback, neither the old load nor the new jammed, and set-ups took up to 7.0 and 5.7 s with a fifth of the core idle.
+
+One thing to try first: there the coordinators were 70 to 130 ms apart, so most pages will have asked all three after their head start of 250 ms. Each such connection then idles for 10 s, which by our count about fills 16,000 places at 268 calls a second.
+A full listener frees a place only after 5 s of idleness, even one that has never carried a request, and strangers are not reset for want of places.

@@ -8,10 +8,11 @@ import (
 
 // These are for a load that stands in for browsers.
 
-// ForPage returns a client that says nothing in its handshakes, and never pings.
+// ForPage returns a client that says nothing in its handshakes, and never pings. A request waits for the connection
+// that an earlier one began, even one that has been given up, so the client dials each coordinator only once at a time.
 func ForPage(config *tls.Config, dial Dialer) *Client {
 	c := newClient(config, dial)
-	c.transport.HTTP2 = nil
+	c.transport.HTTP2, c.transport.MaxConnsPerHost = nil, 1
 	return c
 }
 

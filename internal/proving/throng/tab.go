@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net/http/httptrace"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,10 +36,10 @@ type tab struct {
 }
 
 type origin struct {
-	// connecting is held until a request has its connection. Before that, the next would open another.
-	connecting sync.Mutex
 	// allowed says that the browser has leave to send Hellos.
 	allowed atomic.Bool
+	// failures counts the Hellos since one was answered. Each has more time than the last.
+	failures atomic.Int32
 }
 
 // newTab checks no certificate, since a load sends only tokens of its own making, to a cluster that was made for it.
@@ -59,11 +57,7 @@ func newTab(token string, dial client.Dialer, addrs []string) *tab {
 func (t *tab) fetch(ctx context.Context, within time.Duration, to int, path string, allowed *atomic.Bool, send func(ctx context.Context, addr string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	o, addr := &t.origins[to], t.addrs[to]
-	o.connecting.Lock()
-	connected := sync.OnceFunc(o.connecting.Unlock)
-	defer connected()
-	ctx = httptrace.WithClientTrace(asPage(ctx), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected() }})
+	ctx, addr := asPage(ctx), t.addrs[to]
 	if !allowed.Load() {
 		if err := t.client.Preflight(ctx, addr, path); err != nil {
 			return errors.New(err.Error()) // a page is told nothing of that
@@ -76,14 +70,20 @@ func (t *tab) fetch(ctx context.Context, within time.Duration, to int, path stri
 func asPage(ctx context.Context) context.Context { return client.AsPage(ctx, "https://load.invalid") }
 
 func (t *tab) hello(ctx context.Context, to int, h meet.Hello) (w meet.Welcome, _ error) {
-	within := promptWithin
+	o := &t.origins[to]
+	within := promptWithin * time.Duration(1+o.failures.Load())
 	if h.Wait {
 		within = heldWithin
 	}
-	err := t.fetch(ctx, within, to, "/v1/hello", &t.origins[to].allowed, func(ctx context.Context, addr string) (err error) {
+	err := t.fetch(ctx, within, to, "/v1/hello", &o.allowed, func(ctx context.Context, addr string) (err error) {
 		w, err = t.client.Hello(ctx, addr, t.token, h)
 		return err
 	})
+	if err == nil {
+		o.failures.Store(0)
+	} else if ctx.Err() == nil {
+		o.failures.Add(1)
+	}
 	return w, err
 }
 
