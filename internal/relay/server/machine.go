@@ -14,10 +14,10 @@ import (
 var (
 	kernelPrices = relay.Prices{
 		relay.ByKernel:    1900 * time.Nanosecond,
-		relay.ByProcess:   4200 * time.Nanosecond,
-		relay.ByEnvelope:  4500 * time.Nanosecond,
-		relay.ByTLS:       30 * time.Microsecond,
-		relay.ByWebSocket: 32 * time.Microsecond,
+		relay.ByProcess:   3100 * time.Nanosecond,
+		relay.ByEnvelope:  3300 * time.Nanosecond,
+		relay.ByTLS:       27 * time.Microsecond,
+		relay.ByWebSocket: 28 * time.Microsecond,
 	}
 	portablePrices = relay.Prices{
 		relay.ByKernel:    5000 * time.Nanosecond,
