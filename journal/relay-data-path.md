@@ -2,7 +2,9 @@
 
 **Problem.** Eight cores carried about 1,500 calls of browsers, at nine times the hardware's limit of about 500 ns for each packet out. The must is 2,200 through the kernel, and 5,000 on a card made of memory.
 
-**Both are missed.** Through the kernel eight cores held 1,750 in two runs of three. On the card of memory they held 4,300 for a minute, and 5,000 for 2 s in one run of three.
+[The shards](relay-shards.md) have since met both, by a design that differs from the one below, and [pumps](relay-streams.md) serve the WebSockets.
+
+**Both were missed.** Through the kernel eight cores held 1,750 in two runs of three. On the card of memory they held 4,300 for a minute, and 5,000 for 2 s in one run of three.
 
 All figures are from quiet virtual machines (32 threads of AMD Zen 3, Linux 7.3), by `harborline bench relay --cores 8 --browsers 100 --duration 2s --profile 1 --calls N`. Old and new ran in turn.
 **No physical card was used.** One build's cost varies by a tenth between runs, and the first of each three lost some CPU to its host.

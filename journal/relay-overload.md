@@ -57,15 +57,14 @@ A socket for small packets was not built: they would overtake their lane's pictu
 
 ## Still to build
 
-- **A full relay still shakes a newcomer's hand,** though only from spare time. Until the handshake it cannot tell a newcomer from a seated party that dials again, or from a standby.
-  And a page that gets no envelope within 900 ms opens a WebSocket, whose TLS is another handshake. The cheaper way needs the page:
-  1. It ends its ICE name with its seat's number and its priority. Names without them are treated as today.
-  2. A relay that does not hold that seat, and would refuse that priority, answers the check with a STUN error and keeps no state. `Relay.TakesBrowsers` needs no lock.
-  3. The page tells its endpoint, which takes it for a refusal with a default hint, and opens no WebSocket. The error is not authentic, so it may only lower that relay's rank for a while.
+- **A full relay still shakes a newcomer's hand while it has time to spare,** though no longer while it is pressed (`ea8fba81`). A page ends its ICE name with its seat's number. If the relay lacks that seat, and has no room
+  even for a failover, the session goes last, and waits until the relay has been calm for 100 ms. So its own parties who dial again no longer queue behind a crowd.
 
-  What each browser shows a page of such an error has yet to be tried.
+  We did not refuse such a browser outright. A page that gets no envelope within 900 ms opens a WebSocket, whose TLS is another handshake, and a party that hears nothing takes the relay for dead and not for full.
+  It needs a signal that a page can read without DTLS. A STUN error would do in a browser that shows it, and so might the port in an answer's mapped address, which could carry the hint. Neither has been tried.
+  The page would tell its endpoint, and open no WebSocket. Such a signal is not authentic, so it may only lower that relay's rank for a while.
 - **No party marks yet, and sound rides in video packets.** That sound is lost with them. A sender that sees loss at its relay should send sound alone.
 - An envelope hides the mark, so before the ring a browser's packet of over 400 bytes is a picture, be it music or a large Hello.
-- TLS and WebSocket lanes shed nothing on the way in, and on the way out their backlog does not put sound before pictures.
+- [TLS and WebSocket lanes shed too](relay-streams.md), but the backlog of a slow link does not put sound before pictures.
 - A relay now drops large packets by design. That counts against its health, which is what moves the calls, since parties are [slow to see it themselves](bugs/relay-drops-large-packets.md).
 - Real browsers were not run against an overloaded relay.

@@ -3,7 +3,8 @@
 **Problem.** Eight cores carried 1,750 calls of browsers through the kernel, where the must is 2,200, and 4,300 on the card of memory, where it is 5,000.
 [The profile](relay-data-path.md) put a third of a packet's time in our Go: three tables, three locks, a copy out of the ring, and some thirty cache lines in a dozen objects.
 
-RESULT
+**Both musts are met.** 2,200 calls held through the kernel in three runs of three, with nothing lost and a p99 of 1.8 to 2.4 ms. 5,000 held on the card of memory for 60 s, once, with nothing lost and 2.2 ms.
+**Both aims are missed:** 2,500 lost 1.2 and 4.0% (and 34% while the host took CPU), and 10,000 on ten cores lost 26 to 40%, at 1,430 to 1,870 ns. That load keeps 30 of the machine's 32 threads busy.
 
 All figures are from quiet virtual machines (32 threads of AMD Zen 3, Linux 7.3), with old and new in turn, three times. Every packet was checked. **No physical card was used.**
 
@@ -11,7 +12,7 @@ All figures are from quiet virtual machines (32 threads of AMD Zen 3, Linux 7.3)
 
 ## Where the time goes
 
-Nanoseconds for each packet out, with its 0.67 in, in the middle run. The limit is about **500**: the cipher's 290 with all in the cache, 60 to fetch the packet's own lines, and a driver's estimated 150.
+Nanoseconds for each packet out, with its 0.67 in, in the middle run. The limit is about **400**: the cipher's 250, from its speed with all in the cache, and a driver's estimated 150.
 
 | | Our Go | Cipher | eBPF | Kernel in | Kernel out | Interrupts | All | Busy, % |
 |---|---|---|---|---|---|---|---|---|
@@ -25,8 +26,27 @@ Nanoseconds for each packet out, with its 0.67 in, in the middle run. The limit 
 
 The cores compute, and wait only for memory. The last is the busiest by the luck of the hash, 4 to 8 points over the mean, and no other can take its packets.
 
-**What bounds it.** On the card of memory we are at twice the limit, and that has no driver. Through the veth 1,830 of the 2,970 are the kernel's: a buffer made and freed for each packet, a copy each way, and interrupts.
+**What bounds it.** On the card of memory we are at four times the cipher's limit, with no driver. Through the veth 1,830 of the 2,970 are the kernel's: a buffer made and freed for each packet, a copy each way, and interrupts.
 Only a card that receives and sends by AF_XDP with no copies removes those, and a veth cannot price one. Of our Go, 130 is waiting in prefetches, and no other function has 60.
+
+## Other loads
+
+With 1,800 calls declared, which is about 80% of the limit. The figures in brackets are from rounds in which the host took part of the CPU.
+
+| | Lost, % | Of sound | p99, ms |
+|---|---|---|---|
+| 2,200 calls, `--uneven` | (10.7), (0.18), 0 | (4.7), (0), 0 | (48), (6.4), 2.0 |
+| 1,600, `--real --uneven` | (11), 0, 0 | 0 | (44), 1.5, 1.5 |
+| The same on `2af154d0` | (41), 2.6, 11 | (48), 3.0, 13 | (20), 23, 25 |
+| coturn, 600 native calls | (1.9), 2.9, 1.7 | | (36), 40, 35 |
+| 3,500 native calls, at 1,930 to 1,950 ns | (20), 0, 0 | (3.5), 0, 0 | (86), 0.8, 0.7 |
+| Full of calls of four: 610 admitted | (15), 0, 0 | (1.6), 0, 0 | (38), 1.8, 2.2 |
+| 1,800, and 3,000 browsers arrive, in 2.4 s | (9.4), 0, 0.26 | 0 | (43), 20, 22 |
+| The same, and all are refused, in 3.1 s | (7.5), 0.08, 0 | (2.1), 0, 0 | (58), 24, 21 |
+| 1,800 send double for 200 ms | (22), 5.3, 4.7 | (2.4), 0, 0 | (90), 29, 28 |
+
+The crowd's must, 0.1% and 20 ms, held at [1,170 calls](relay-overload.md), and is just missed at 1,800. **20% over the limit could not be measured:** at 2,750 and 3,000 calls the benchmark's own readers
+dropped packets, and 19 to 60% were lost in all, sound and feedback alike. The benchmark obeys no ceiling, so the loss after one was not measured either.
 
 ## What was built
 

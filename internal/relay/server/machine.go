@@ -10,7 +10,7 @@ import (
 )
 
 // What a packet costs on cpu's reference machine, as eight of its cores near their limit. A core alone does better.
-// journal/admit-by-cost.md says how to measure them again.
+// journal/admit-by-cost.md says how to measure them again. Those of TCP are for a mix with UDP: see journal/relay-streams.md.
 var (
 	kernelPrices = relay.Prices{
 		relay.ByKernel:    1900 * time.Nanosecond,
