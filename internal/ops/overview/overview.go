@@ -144,7 +144,7 @@ func combine(coordinators []Coordinator) Fleet {
 	if i := slices.IndexFunc(answered, func(c Coordinator) bool { return c.trust != answered[0].trust }); i > 0 {
 		trouble("coordinators %s and %s trust different keys or relays: give every one the same trust files", answered[0].Addr, answered[i].Addr)
 	}
-	f.Troubles = slices.Concat(f.Troubles, secretsDiffer(coordinators), cellTroubles(answered))
+	f.Troubles = append(f.Troubles, slices.Concat(secretsDiffer(coordinators), cellTroubles(answered))...)
 	f.Advice = table.ClockAdvice(relays)
 	for _, e := range relays {
 		if n := len(f.Regions); n == 0 || f.Regions[n-1].Name != e.Region {
