@@ -63,8 +63,7 @@ func TestTheLowestCeilingHasRoomForWholeSoundAndTheFloor(t *testing.T) {
 	}
 }
 
-// The nurse is reached only by the relay, so the doctor keeps a seat there.
-func TestACeilingHoldsOnlyThePathsThroughItsRelay(t *testing.T) {
+func TestAGroupObeysACeilingAndADirectCallIsSpared(t *testing.T) {
 	s := wideCall(t)
 	nurse := s.Parties[1]
 	nurse.ID, nurse.Send = "nurse", false
@@ -81,7 +80,7 @@ func TestACeilingHoldsOnlyThePathsThroughItsRelay(t *testing.T) {
 	c = watch(t, s, Options{Seed: 1, Features: squeezing, CeilingKbps: 600})
 	c.finish()
 	if _, direct := c.count("doctor", "clinic", event.Video, 2, 4); direct/2/125 < 1500 {
-		t.Errorf("the direct picture had %d kbit/s while the call was still seated", direct/2/125)
+		t.Errorf("the direct picture had %d kbit/s", direct/2/125)
 	}
 }
 

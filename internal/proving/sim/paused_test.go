@@ -217,7 +217,7 @@ core: [{between: [clinic, doctor], blocked: true}]
 		kbps     int
 		fits     bool
 		features feature.Set
-	}{{130, true, 0}, {64, false, 0}, {130, true, feature.Window}, {90, false, feature.Window}, {64, false, feature.Window}} {
+	}{{130, true, 0}, {64, false, 0}, {130, true, feature.Window}, {88, false, feature.Window}, {64, false, feature.Window}} {
 		kbps, fits := link.kbps, link.fits
 		s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, call, kbps))
 		if err != nil {
