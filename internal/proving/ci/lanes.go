@@ -64,7 +64,7 @@ type rule struct {
 // For each test, the first rule that fits counts. A package that none fits is shared once it is in the file of times, and until then alone.
 var rules = []rule{
 	{lane: simulations, packages: patterns{
-		"internal/endpoint/...", "internal/proving/faults", "internal/proving/fleet", "internal/proving/promises", "internal/proving/sim", "internal/proving/sweep",
+		"internal/endpoint/...", "internal/proving/faults", "internal/proving/fleet", "internal/proving/promises", "internal/proving/sim", "internal/proving/sweep", "internal/proving/teach",
 		"internal/coordinator/registrar", "internal/coordinator/roster", "internal/coordinator/reports/archive",
 	}},
 
