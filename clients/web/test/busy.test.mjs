@@ -11,8 +11,8 @@ test('a busy device gives up both pictures, both ends are told why, and sound go
   await inWorker(slow, () => void (self.hog = setInterval(() => {
     for (const until = performance.now() + 180; performance.now() < until;);
   }, 220)));
-  await slow.waitForFunction(() => call.parties.get('other').paused == 'device');
-  await other.waitForFunction(() => call.parties.get('slow').paused == 'device');
+  await slow.waitForFunction(() => call.parties.get('other')?.paused == 'device');
+  await other.waitForFunction(() => call.parties.get('slow')?.paused == 'device');
   await inWorker(slow, () => clearInterval(self.hog));
   await Promise.all([slow, other].map(page => plays(page, 'audio')));
 });
