@@ -1,4 +1,4 @@
-# A page on a good link: hold 720 lines, and leave the six changes off
+# A page on a good link: hold 720 lines, and cut the delay only where the path is steady
 
 **Problem.** On a clean link of 4 Mbit/s a page sent about 400 lines of H.264 at 37 dB, where plain Chromium sends 720 at 40.7, and its sound was 75 ms later.
 A trial of six changes had halved the picture's delay, but had made 4G worse, and nobody knew why.
@@ -74,12 +74,58 @@ Our first guess, that the page's sound buffer loses its cover when pictures come
 
 So even all six miss 100 and 165 ms. What bounds both is a frame of two to four times its order, which the link takes 40 to 80 ms to send, and which both buffers then follow.
 
-## What was left off, and what remains
+## What was built of them
 
-- `eager` is an option, and off. `shallow` and `alone` are only in that commit. Apply them only on a leg that the forecast holds to be steady, and not by rate, and then turn `eager` on.
-- `mic` gains 40 ms of sound and no link was worse. The trial resamples crudely, and ignores music, a track that ends and Firefox. Build it next, with the worklet as the fallback.
-- `element` gains 30 ms and 0.15 cores. But `party.video` is promised to be a canvas, stills are copied from it, and the page would not know that a picture was shown in time. It needs a new property, and `requestVideoFrameCallback`.
+**`mic`.** The Worker reads speech from the track, with the worklet's own resampler. The card still has music, a muted track, and Firefox's microphone.
+A track's timestamps count its samples, so sound that the system lost looks like a lag. We first took the least lag ever seen, and one call's sound was all dated 400 ms too old, and lost. A lag that lasts for 100 ms and ten pieces is now taken for a gap.
+
+**`element`.** `party.element` is a `<video>` where the browser can feed one, and `party.video` is still the canvas. A picture counts as played when it is handed over in time, as for the canvas, and reaches the screen sooner after that: 4 ms and not 14.
+
+| Clean link, H.264, three calls each on a quiet machine | Picture, ms | Sound, ms | PSNR | PESQ | Cores |
+|---|--:|--:|--:|--:|--:|
+| Before | 143 to 178 | 230 to 270 | 40.3 to 40.5 | 4.36 to 4.41 | 1.45 to 1.56 |
+| Those two, and a steady sender, with the receiver's gate never open | 134 to 140 | 200 to 210 | 40.3 to 40.5 | 4.35 to 4.42 | 1.34 to 1.40 |
+| The 4G drive, before | 249 to 315 | 420 to 440 | 35.9 to 36.0 | 3.04 to 3.63 | |
+| After. Frozen went from 3.7% to 3.7% | 250 to 312 | 370 to 410 | 35.8 to 35.9 | 3.39 to 3.98 | |
+
+| Median, and slowest 1%, in ms: the third call of each | Before | After |
+|---|--:|--:|
+| Picture: encode | 11, 26 | 12, 22 |
+| Sender's queue and link | 58, 95 | 58, 101 |
+| **Buffer** | 58, 109 | **57, 97** |
+| Decode; draw, and to the screen | 3, 9; 14, 23 | 3, 10; 4, 11 |
+| Sound: to the Worker, and encode | 14, 27 | 18, 32 |
+| Sender's queue and link | 46, 99 | 43, 68 |
+| **Buffer,** which keeps in step with the picture's | 71, 100 | **73, 92** |
+| The block, the microphone and the card, by subtraction | 110 | 70 |
+
+**`shallow`, `alone` and `eager`** are now one setting, `Eager`, which pages set. The sender keeps 8 ms of picture in each leg, and lets sound go alone, only on a steady path. The hard part was when the receiver may drop its buffer.
+These are points of avoidable bad seconds, by `harborline sweep --eager --jitter 2ms --against`.
+
+| Steady is 2.8 Mbit/s for 4 s. The receiver is eager while | The 4G drive | Others | In real pages |
+|---|--:|---|---|
+| No sound was 30 ms late | -0.3 ± 0.5 | 300 of the population: 0.1 ± 0.3 | Never eager: the microphone comes in bursts of 23 ms |
+| No sound was 50 ms late | **1.1 ± 0.7** | 0.2 ± 0.3 | Seldom, on a noisy machine |
+| The sender says steady, and none was 75 ms late | **1.2 ± 0.7** | 80 over recorded radio links: 0.1 ± 0.3 | |
+| The same, after 8 s | 2.2 ± 1.4 | 0.0 ± 0.1 | |
+| That after 4 s, and none was 35 ms late since its sending | -1.2 ± 1.0 | Never eager on a clean link | |
+| The same at 45 ms | 1.0 ± 1.1 | | |
+| **The sender says steady, which also needs 3/4 of its recent peak; 75 ms** | **-0.4 ± 0.5** | 200 of the population: 0.1 ± 0.3 | Eager, in the one call that was played |
+
+The drive's cost was one freeze, in nearly every seed: its downlink has 8 Mbit/s for 9 s, slides, and stalls. No bound on lateness parts that from a clean link, but the slide does. The rule was fitted to that drive, so trust the other column more.
+On the simulated clean link the picture's median goes from 129 to 71 ms, and motion is less even: 27 harmonic frames a second, and not 30.
+
+**The last row was not timed on a quiet machine.** In one call on a very busy one the picture's buffer was 1 ms, but the picture then waited 44 ms for its sound, whose buffer followed that machine's pauses: 129 to 144 ms, and 200 to 210 for sound.
+By the stages above a quiet machine should give about 90 and 165. That is an estimate, and the first thing to measure. Loss, the cliff and 500 kbit/s were played only on a noisy machine, with no baseline beside them.
 
 ## Fetching ahead
 
-`prefetch()` loads the Worker and the worklet with no token. With files that are served as immutable, the first picture at 400 kbit/s then took 1.9, 1.5 and 1.2 s † (`scripts/quality 400 -visit 2`). The files are not yet bundled, nor named by their content.
+`prefetch()` loads the Worker and the worklet with no token. With files that are served as immutable, the first picture at 400 kbit/s then took 1.9, 1.5 and 1.2 s † (`scripts/quality 400 -visit 2`). The files are not named by their content.
+
+A site's seventy scripts are now five bundles, made by esbuild's Go package. The module has grown to about 1.1 MB, and **a first visit cannot reach 17 s,** which needs about 700 kB.
+Its code is flat: compressed one by one, the runtime has 255 kB, `seat` 69, `endpoint` 59, `send` 55, `route` 45 and JSON 43, and no package that a page does without has over 10. It would take another compiler.
+
+## The self-test
+
+`selftest.html` makes a call between two parties in one page. `scripts/webkit` ran it four times in WebKitGTK 2.50, on a very busy machine. Twice it had all of its sound, by WebSocket, and twice none.
+**It never sent a picture,** from a canvas or from WebKit's mock camera, and we did not find why, nor whether it did before this work. So it is not in CI.
