@@ -48,9 +48,9 @@ type Line struct {
 	far     terms
 	signals netip.Addr
 	to      netip.AddrPort
-	// heard is when a packet last came, and latched says that one has come from to.
-	heard   time.Time
-	latched bool
+	// heard is when a packet last came, and from where, if one has.
+	heard time.Time
+	from  netip.AddrPort
 	// said is our last SDP, and version its number.
 	said    []byte
 	version uint64
@@ -172,7 +172,7 @@ func (l *Line) agree(body []byte, from netip.Addr) error {
 		l.buffer, l.encoder = voice.NewBuffer(t.codec, t.codec.Rate()), voice.NewEncoder(t.codec, t.codec.Rate())
 	}
 	if t.addr != l.far.addr {
-		l.to, l.latched = t.addr, false
+		l.to, l.from = t.addr, netip.AddrPort{}
 	}
 	l.far, l.signals, l.heard, l.own, l.seal, l.open = t, from, time.Now(), own, seal, open
 	return nil
@@ -206,17 +206,26 @@ func (l *Line) read() {
 	}
 }
 
-// receive sends our sound to wherever the far end's comes from, as a NAT needs. So plain RTP is taken only from the two
-// addresses that the far end is known by: otherwise anybody who found the port could listen in.
+// mayBeFar reports whether plain RTP is taken from a source. A trunk's other calls have the same address, and one that
+// was never hung up may still send to this port. So the source that the SDP states beats any other, for good.
+func (l *Line) mayBeFar(from netip.AddrPort) bool {
+	if from == l.far.addr || from == l.from {
+		return true
+	}
+	known := from.Addr() == l.far.addr.Addr() || from.Addr() == l.signals
+	lapsed := l.from != l.far.addr && time.Since(l.heard) >= time.Second
+	return known && (!l.from.IsValid() || lapsed)
+}
+
+// receive sends our sound to where the far end's comes from, if that has its key or is behind a NAT.
 func (l *Line) receive(from netip.AddrPort, datagram []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var p rtp.Packet
 	var err error
-	known := from.Addr() == l.far.addr.Addr() || from.Addr() == l.signals
 	if l.open != nil {
 		datagram, err = l.open.DecryptRTP(datagram, datagram, nil)
-	} else if moved := from != l.to && l.latched && time.Since(l.heard) < time.Second; !known || moved {
+	} else if !l.mayBeFar(from) {
 		return
 	}
 	if err != nil || l.buffer == nil || p.Unmarshal(datagram) != nil {
@@ -230,7 +239,10 @@ func (l *Line) receive(from netip.AddrPort, datagram []byte) {
 	case p.PayloadType != comfortNoise:
 		return
 	}
-	l.to, l.latched, l.heard = from, true, time.Now()
+	l.to, l.from, l.heard = l.far.addr, from, time.Now()
+	if l.open != nil || from.Addr() != l.far.addr.Addr() {
+		l.to = from
+	}
 }
 
 // comfortNoise is the payload type by which some say that they are silent.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -83,6 +84,29 @@ func TestSoundFollowsOnlyTheFarEnd(t *testing.T) {
 	}
 	if _, err := l.Answer(offerOf("m=audio 4000 RTP/AVP 0"), natted.Addr()); err == nil {
 		t.Error("a later offer took the encryption off")
+	}
+}
+
+// A trunk has one address for all its calls, and goes on sending for one that a gateway which crashed never hung up.
+func TestAnEarlierCallThatStillSendsToThePortIsNotSentTheSound(t *testing.T) {
+	stated, earlier := netip.MustParseAddrPort("127.0.0.2:4000"), netip.MustParseAddrPort("127.0.0.2:4002")
+	sound := packetOf(0, 0, make([]byte, 160)...)
+	for _, signals := range []netip.Addr{stated.Addr(), loopback} {
+		l := open(t, false)
+		l.Answer(offerOf("m=audio 4000 RTP/AVP 0"), signals)
+		if l.receive(earlier, sound); l.to != stated {
+			t.Errorf("before the far end has spoken, sound goes to %v", l.to)
+		}
+		l.receive(stated, packetOf(0, 160, 0))
+		if l.stamp != 160 {
+			t.Error("the far end is not heard")
+		}
+		for _, other := range []netip.AddrPort{earlier, netip.AddrPortFrom(signals, 4004)} {
+			l.heard = l.heard.Add(-time.Minute)
+			if l.receive(other, sound); l.to != stated || l.stamp != 160 {
+				t.Errorf("in the far end's pause, %v is heard or sound goes to %v", other, l.to)
+			}
+		}
 	}
 }
 
