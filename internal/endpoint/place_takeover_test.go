@@ -100,3 +100,35 @@ func TestATakeoverOutlastsTheCoordinatorsTroubles(t *testing.T) {
 		w.talk(w.Now()-time.Second, in[0], tablet)
 	})
 }
+
+func TestAMoveThatCannotBeMadeLeavesThePartyWhereItIs(t *testing.T) {
+	for want, others := range map[error]func(*world) []*device{
+		endpoint.ErrFull:       func(w *world) []*device { return w.gatherExtra(fourExtra...) },
+		endpoint.ErrOlderParty: func(w *world) []*device { return []*device{w.dialOlder("a")} },
+	} {
+		t.Run(want.Error(), func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.upgrade()
+			in := append(w.gather("b"), others(w)...)
+			w.run(3 * time.Second)
+			w.noPicture = true
+			since, telephone := w.Now(), w.takeOver("telephone", w.now())
+			w.run(8 * time.Second)
+			if w.turnedAway(telephone, want); in[0].Err() != nil {
+				t.Fatalf("the device that it was on was told %v", in[0].Err())
+			}
+			w.talk(since, in...)
+		})
+	}
+}
+
+func TestAPartyMovesToTheOtherKindOfPlaceAndOffAnOlderRelease(t *testing.T) {
+	w := newWorld(t, 1)
+	w.upgrade()
+	a, b := w.gather("a")[0], w.dialOlder("b")
+	w.run(3 * time.Second)
+	w.noPicture = true
+	since, telephone := w.Now(), w.takeOver("telephone", w.now())
+	w.run(3 * time.Second)
+	w.tookOver(since, b, telephone, a)
+}

@@ -40,6 +40,9 @@ func (s *State) join(j *Join) {
 			return
 		} else if j.Replaces != own.Version {
 			return
+		} else if _, free := c.afterTakeover(j).slotFor(j); j.TakesOver && !free {
+			s.changes = append(s.changes, Change{Call: j.Call, Waits: j})
+			return
 		}
 		claim := Claimed
 		if j.Unclaimed {
@@ -58,6 +61,14 @@ func (s *State) join(j *Join) {
 	}
 	c.Counted = s.Founded
 	s.seat(j, c, Place{slot, c.next(s.date), c.Visit, j.Returns}, false)
+}
+
+// afterTakeover returns the call without the member that a Join takes over from. That stays unless there is then room for the Join.
+func (c Call) afterTakeover(j *Join) Call {
+	if own := c.Named(j.Badge.Party); own != nil && j.TakesOver && j.Replaces == own.Version {
+		c.Slots[own.Slot] = nil
+	}
+	return c
 }
 
 // slotFor returns the slot that the stay or its name last had, or else the one of its kind that has been vacant for longest.

@@ -331,6 +331,7 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 		}
 		return []Entry{{Counted: call}, admit}
 	}
+	c = c.afterTakeover(a.Join)
 	if _, free := c.slotFor(a.Join); free {
 		return []Entry{admit}
 	}
