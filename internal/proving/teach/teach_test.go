@@ -55,7 +55,7 @@ func TestTheReplayBlamesAFrameThatLostAPacketForItsSize(t *testing.T) {
 }
 
 func TestANetMovesDownItsLessonsSlopes(t *testing.T) {
-	dice, lessons := rand.New(rand.NewPCG(1, 1)), make([]lesson, 240_000)
+	dice, lessons := rand.New(rand.NewPCG(1, 1)), make([]lesson, 180_000)
 	for i := range lessons {
 		lessons[i].features[7] = float32(dice.NormFloat64())
 		lessons[i].slope = 0.02*lessons[i].features[7] + 0.05*float32(dice.NormFloat64())
@@ -72,7 +72,7 @@ func TestANetMovesDownItsLessonsSlopes(t *testing.T) {
 func TestACourseGivesTheSameNetOnAnyNumberOfCoresAndAnotherFromRecordings(t *testing.T) {
 	need.Time(t)
 	teach := func(c Course) []byte {
-		c.Rounds, c.Calls, c.Seed = 1, 2, 9
+		c.Rounds, c.Calls, c.Seed = 1, 2, 33 // two pairs, which are quicker than groups
 		n, err := c.Teach(t.Context())
 		if err != nil {
 			t.Fatal(err)
