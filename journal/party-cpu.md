@@ -16,4 +16,4 @@ The driver made such a call for each packet, and for each reading of its clock, 
 That includes the command's synthetic camera and its records. **The target is still missed.**
 
 **What is left,** by `perf` on a busy machine: 31% is Go's scheduler finding nothing to run, 12% is the kernel sending, and 26% is the endpoint, whose caches are cold after each sleep.
-Go's own timers still wake the monitor, about 450 times a second. Fewer wake-ups would take sending a frame's packets in one call, and polling once for all the packets that wait. Neither is built.
+The monitor still looks round about 450 times a second, probably woken by Go's own timers. Fewer wake-ups would take sending a frame's packets in one call, and polling once for all the packets that wait. Neither is built.
