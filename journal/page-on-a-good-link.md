@@ -122,7 +122,7 @@ By the stages above a quiet machine should give about 90 and 165. That is an est
 
 `prefetch()` loads the Worker and the worklet with no token. With files that are served as immutable, the first picture at 400 kbit/s then took 1.9, 1.5 and 1.2 s † (`scripts/quality 400 -visit 2`). The files are not named by their content.
 
-A site's seventy scripts are now five bundles, made by esbuild's Go package. The module has grown to about 1.1 MB, and **a first visit cannot reach 17 s,** which needs about 700 kB.
+`harborline web` now writes five bundles for seventy scripts, by esbuild's Go package. The gain was not timed. `harborline up` serves the sources, since several tests reach into the Worker's modules. The module has grown to about 1.1 MB, and **a first visit cannot reach 17 s,** which needs about 700 kB.
 Its code is flat: compressed one by one, the runtime has 255 kB, `seat` 69, `endpoint` 59, `send` 55, `route` 45 and JSON 43, and no package that a page does without has over 10. It would take another compiler.
 
 ## The self-test

@@ -16,8 +16,8 @@ var entries = []string{"src/index.js", "src/worker/main.js", "src/worklet.js", "
 // apart are the imports that stay files of their own: the API, which an application may load too, and the address that an operator may edit.
 var apart = []string{"src/index.js", "page/cluster.js"}
 
-// bundle puts into each entry all that it imports, so that a browser asks for five scripts and not seventy. The rest are taken out.
-func (s Site) bundle() error {
+// Bundle puts into each entry all that it imports, so that a browser asks for five scripts and not seventy. The rest are taken out.
+func (s Site) Bundle() error {
 	bundles := Site{}
 	for _, entry := range entries {
 		built := api.Build(api.BuildOptions{

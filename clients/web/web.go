@@ -39,21 +39,25 @@ const Module = "src/worker/endpoint.wasm"
 // A Site is files by their paths. Any static web server can serve it.
 type Site map[string][]byte
 
-// Build compiles the endpoint, and returns it among the other files, whose scripts are bundled.
+// Build compiles the endpoint, and returns it among the other files.
 func Build(ctx context.Context) (Site, error) {
 	wasm, err := compile(ctx)
 	if err != nil {
 		return nil, err
 	}
+	site, err := readSources()
+	site[Module] = wasm
+	return site, err
+}
+
+func readSources() (Site, error) {
 	site := Site{}
-	err = fs.WalkDir(sources, ".", func(name string, entry fs.DirEntry, err error) error {
+	return site, fs.WalkDir(sources, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			site[name], err = sources.ReadFile(name)
 		}
 		return err
 	})
-	site[Module] = wasm
-	return site, errors.Join(err, site.bundle())
 }
 
 // Point tells the page where the coordinators are.

@@ -38,6 +38,9 @@ func init() {
 			}
 		}
 		site, err := web.Build(cmd.Context())
+		if err == nil {
+			err = site.Bundle()
+		}
 		if err != nil {
 			return cli.Failure(err)
 		}
