@@ -247,3 +247,17 @@ func encrypted(t *testing.T, cluster localtest.Cluster) {
 	s.Gateway.Close()
 	p.awaitHangUp(t)
 }
+
+func TestATrunkMaySayOftenThatItIsRinging(t *testing.T) {
+	far := newPhone(t, false)
+	trunk := newTrunk(t, configFor(t, "sip:x"), func(a *agent, req *sip.Request, tx sip.ServerTransaction) {
+		for range 30 {
+			respond(req, tx, sip.StatusRinging, "Ringing")
+			time.Sleep(2 * time.Millisecond)
+		}
+		a.accept(t.Context(), req, tx, far.Line, far.end)
+	})
+	a, near := newTrunk(t, configFor(t, "sip:"+trunk.addr.String()), nil), newPhone(t, false)
+	_, err := a.invite(t.Context(), "100", near.Line, near.end)
+	must(t, err)
+}

@@ -83,12 +83,7 @@ func (a *agent) invite(ctx context.Context, number string, by *line.Line, end co
 	if err != nil {
 		return nil, fmt.Errorf("the trunk cannot be reached: %w", err)
 	}
-	err = session.WaitAnswer(ringing, sipgo.AnswerOptions{Username: a.user(), Password: a.config.Password, OnResponse: func(r *sip.Response) error {
-		if r.IsProvisional() && len(r.Body()) > 0 {
-			_ = by.Agree(r.Body(), sourceOf(r)) // only the final answer must do
-		}
-		return nil
-	}})
+	err = a.awaitAnswer(ringing, session, by)
 	answer := session.InviteResponse
 	if answer == nil || !answer.IsSuccess() { // it may have answered as we gave up
 		session.Close()
@@ -107,6 +102,24 @@ func (a *agent) invite(ctx context.Context, number string, by *line.Line, end co
 		a.hangUp(d)
 	}
 	return d, err
+}
+
+// awaitAnswer begins its wait again at each word of progress, since the library gives up after ten and leaves the telephone ringing.
+func (a *agent) awaitAnswer(ctx context.Context, session *sipgo.DialogClientSession, by *line.Line) error {
+	progress := errors.New("it is still ringing")
+	options := sipgo.AnswerOptions{Username: a.user(), Password: a.config.Password, OnResponse: func(r *sip.Response) error {
+		if !r.IsProvisional() || r.StatusCode == sip.StatusTrying {
+			return nil
+		} else if len(r.Body()) > 0 {
+			_ = by.Agree(r.Body(), sourceOf(r)) // only the final answer must do
+		}
+		return progress
+	}}
+	for {
+		if err := session.WaitAnswer(ctx, options); err != progress {
+			return err
+		}
+	}
 }
 
 func whyNotAnswered(ringing context.Context, err error) error {
