@@ -23,6 +23,22 @@
 | Passing Opus through, unmixed | It serves only a call of two, and only a trunk that has Opus. |
 | PINs in the coordinators | Any gateway could then take any caller, but the roster would hold tokens. Not built. |
 
+## Figures
+
+[The results](../docs/results.md#telephones) have the method. The gateway adds nothing that shows on the way to the call, and about 33 ms on the way to the telephone, with the test telephone's own buffer. At p99 that is 50 to 80 ms.
+
+**A core carries 21 to 23 calls, and not 100.** We had expected the codec to be the limit. In a profile of 20 calls on a busy machine, before the party's system calls were made cheaper:
+
+| Of the gateway's CPU | Share |
+|---|--:|
+| The party: its polls, packets and system calls | 37% |
+| Go's scheduler, waking threads for each packet and timer | 26% |
+| The garbage collector | 8% |
+| Encoding Opus | 5% |
+| Each party listing the machine's networks for itself | 5% |
+
+So a free codec would give 23 to 25. A hundred needs many parties on one goroutine and one beat, with batched sockets, as the load's generators have. Running on fewer threads was not tried.
+
 ## What the library did not do
 
 `sipgo` repeats a 200 only for a dialog's first INVITE, and its 32 s limit on that starts again at each repeat. We repeat it ourselves. A 200 that crosses our CANCEL is left to the caller, so we confirm it and hang up.
