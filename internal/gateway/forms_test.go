@@ -135,3 +135,37 @@ func TestAWatcherThatGivesH264NoSettingsIsToldOfFragments(t *testing.T) {
 		t.Errorf("got %d: %s", w.Code, answer)
 	}
 }
+
+// A receiver that follows RFC 3550, as GStreamer does, drops a packet that follows a gap until it has had two in a row.
+func TestAWatchersFirstSoundsAreNumberedWithNoGap(t *testing.T) {
+	g, call := staged(t)
+	numbers := make(chan uint16, 16)
+	tool(t, g, "POST /whep", func(pc *webrtc.PeerConnection) {
+		pc.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
+		pc.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
+			for p, _, err := track.ReadRTP(); err == nil; p, _, err = track.ReadRTP() {
+				numbers <- p.SequenceNumber
+			}
+		})
+	})
+	var tick uint32
+	for range 5 {
+		repeat(t, "a sound", func() bool {
+			tick += 3 // two are lost for each that comes
+			call.frames <- harborline.Frame{From: "tech", Kind: harborline.Audio, Number: tick, Encoding: harborline.Encoding{Data: []byte{0xf8, 0xff, 0xfe}}}
+			return <-call.confirmed
+		})
+	}
+	var got []uint16
+	for len(got) < 4 {
+		select {
+		case n := <-numbers:
+			got = append(got, n)
+		case <-time.After(time.Minute):
+			t.Fatalf("only %v came", got)
+		}
+	}
+	if got[1] != got[0]+1 || got[3] == got[2]+1 {
+		t.Errorf("the numbers are %v: want the first two in a row, and later losses shown", got)
+	}
+}

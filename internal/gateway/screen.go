@@ -23,6 +23,9 @@ const pieceBytes = 1150
 // a watcher would take a step of over 11 minutes' sound for one back, and drop what follows as replays.
 const longestGap = 10
 
+// probation is how many sounds are first numbered with no gap. Until a watcher has had two in a row, it drops one that follows a gap (RFC 3550, A.1).
+const probation = 3
+
 // soundSlip is how far unbroken sound may stray from its times of capture, which jitter, before its timestamps are set right.
 const soundSlip = 60 * time.Millisecond
 
@@ -40,8 +43,10 @@ type screen struct {
 
 	// The rest belong to the goroutine that calls show.
 	video, audio outlet
-	codec        string
-	payloads     rtp.Payloader
+	// sounds counts those that were sent, up to probation.
+	sounds   int
+	codec    string
+	payloads rtp.Payloader
 	// chained says that the watcher has had every picture up to the last that was sent.
 	chained bool
 	warned  bool
@@ -122,8 +127,11 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		if late || !s.sound.bound.Load() {
 			return false, false
 		}
-		// A gap in the sequence makes the browser conceal the loss.
-		s.audio.header.SequenceNumber += uint16(min(s.audio.advance(f, captured), longestGap))
+		step := min(s.audio.advance(f, captured), longestGap) // a gap makes the browser conceal the loss
+		if s.sounds < probation {
+			step, s.sounds = 1, s.sounds+1
+		}
+		s.audio.header.SequenceNumber += uint16(step)
 		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil && !overdue(f), false
 	}
 	if f.Key {
