@@ -10,6 +10,9 @@ import (
 	"github.com/harborline/harborline/internal/sys/poll"
 )
 
+// mostWasted packets end a connection that has shown no ticket. A turn may hold tens of thousands of empty ones, and the pump's lanes wait for it.
+const mostWasted = 1024
+
 // A strand is one of a lane's connections, once its handshakes are done. It belongs to the lane's pump.
 type strand struct {
 	lane   *lane
@@ -29,6 +32,8 @@ type strand struct {
 	written, awaited bool
 	// shown is set once the relay has kept a packet of it.
 	shown, gone bool
+	// wasted counts its packets until then.
+	wasted int
 	// release frees all that it holds outside the pump, and unwatch has its lane's backlog forget it.
 	release, unwatch func()
 }
@@ -67,6 +72,9 @@ func (p *pump) take(c *strand, packet []byte) {
 	l := c.lane
 	h, _ := wire.ParseHeader(packet) // or the relay does not keep it
 	if !p.intake.Take(relay.Peer{Addr: l.from, TLS: true, Browser: l.streams.browsers}, packet) {
+		if c.wasted++; !c.shown && c.wasted == mostWasted {
+			c.socket.Close()
+		}
 		return
 	}
 	if l.heard = p.now; !c.shown {
