@@ -83,7 +83,11 @@ func TestOneTicketKeepsOneConnectionForEachLane(t *testing.T) {
 	r.eventually("the lane's old connections to be closed", func() bool {
 		r.server.tls.mu.Lock()
 		defer r.server.tls.mu.Unlock()
-		return r.server.tls.lanes == 1
+		open := 0
+		for range r.server.tls.open.Range {
+			open++
+		}
+		return r.server.tls.lanes == 1 && open == 1
 	})
 }
 

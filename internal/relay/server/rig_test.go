@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -55,6 +56,8 @@ type rig struct {
 	server  *Server // unless it is in another process
 	// events, if set, is told of that server's.
 	events func(time.Duration, relay.Event)
+	// mostKbps, unless it is 0, is a ceiling that it gives, and that its parties offer to obey.
+	mostKbps int
 }
 
 // onEveryPath holds each way of forwarding to the same test, over IPv4 and IPv6.
@@ -105,11 +108,18 @@ func testConfig(keys *auth.Keys, path Path, listen netip.AddrPort) Config {
 	return Config{Relay: relay.Config{ID: "a", Capacity: 300, Web: table.Web{Seats: 1000}}, Keys: keys, Listen: listen, Path: path, Cores: 3, Log: slog.New(slog.DiscardHandler)}
 }
 
+func (r *rig) features() feature.Set {
+	if r.mostKbps == 0 {
+		return 0
+	}
+	return feature.Ceilings
+}
+
 // start runs the relay in this process.
 func (r *rig) start() {
 	r.must(r.relay(func() (err error) {
 		c := testConfig(r.keys, r.path, r.addr)
-		c.Relay.Events = r.events
+		c.Relay.Events, c.Relay.MostKbps, c.Relay.Features = r.events, r.mostKbps, r.features()
 		r.server, err = Listen(c)
 		return err
 	}))
@@ -252,7 +262,7 @@ func (c *caller) join() *caller {
 	// A new run needs a cookie from a later tick of the relay's clock than the last run's, so each try knocks again.
 	await[wire.Admit](c, func() {
 		cookie := await[wire.KnockReply](c, func() { c.request(wire.Knock{}) }).Cookie
-		c.request(wire.Join{Priority: wire.Failover, Cookie: cookie})
+		c.request(wire.Join{Priority: wire.Failover, Cookie: cookie, Features: c.features()})
 	})
 	return c
 }
