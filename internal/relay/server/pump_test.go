@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/datapath"
 	"github.com/harborline/harborline/internal/sys/poll"
@@ -57,6 +58,27 @@ func TestAPumpThatStaysBehindWritesSoundButNoLatePictures(t *testing.T) {
 	}
 	if !slices.Equal(sizes, []int{120, 900}) {
 		t.Errorf("it wrote packets of %v", sizes)
+	}
+}
+
+func TestAPumpThatStaysBehindWritesMarkedSoundOfAnySize(t *testing.T) {
+	need.Fix(t, "PU1")
+	r := loopbackRig(t)
+	a, b := r.seated(1, 0), r.caller(1, wire.NewLane(1, 0), 1).dial("tcp", r.addr).join()
+	p := stalePump(r)
+	var written bytes.Buffer
+	l := &lane{first: new(poll.Socket), queue: newBacklog(func() {})}
+	l.strands = []*strand{{lane: l, socket: l.first, out: &written}}
+	p.now += time.Hour
+	music := a.packet(wire.Media, relay.MostSmall+100, b.lane.Mask())
+	wire.MarkSound(music)
+	a.bearer.Sign(music)
+	from := relay.Peer{Addr: a.conn.LocalAddr().(*net.UDPAddr).AddrPort()}
+	if why := r.server.relay.Receive(r.server.clock.now(), from, music, func(_ relay.Peer, stamped []byte) { l.queue.push(p.now-2*datapath.Late, stamped) }); why != relay.Kept {
+		t.Skip("the relay dropped it as", why)
+	}
+	if p.write(l); written.Len() == 0 {
+		t.Error("it was dropped as a picture")
 	}
 }
 
