@@ -118,6 +118,36 @@ func TestStolenRelaysCannotHideARemovalFromACalmCall(t *testing.T) {
 	}
 }
 
+// The relays pass on only digests that list no call. One of those excuses the Hello that would have told the party.
+func TestACalmPartyWhoseWelcomeIsLostStillLearnsOfARemoval(t *testing.T) {
+	for seed := range uint64(8) {
+		w := calmWorld(t, seed, true)
+		in := w.becalm(two...)
+		removed, other := in[0], in[1]
+		w.unnotified, w.lying, removed.deaf = true, true, true
+		empty := len(w.registrars[0].Digest(w.now(), false))
+		w.digest = func(_ *relay.Relay, b []byte) []byte {
+			if len(b) > empty {
+				return nil
+			}
+			return b
+		}
+		w.remove("a")
+		since := w.Now()
+		for other.hellos == 0 && w.Now() < since+time.Minute {
+			w.run(time.Millisecond)
+		}
+		other.deaf = true // for this one answer
+		w.run(10 * hop)
+		other.deaf = false
+		w.run(20 * time.Second)
+		heard := removed.heard[other.label]
+		if last := heard[len(heard)-1] - since; last > 6*time.Second { // the Hello is repeated within 4 s
+			t.Errorf("with seed %d it hears the other for %v", seed, last)
+		}
+	}
+}
+
 func TestOneStolenRelayCostsACalmCallNothing(t *testing.T) {
 	w := calmWorld(t, 1, false)
 	in := w.becalm(two...)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/digest"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -114,6 +115,16 @@ func (d *Registrar) calmFor(now time.Duration, who Caller, h meet.Hello) meet.Ca
 		Cell: d.config.Cell, DateUs: (now + d.calm.ahead).Microseconds(), Era: d.era(),
 		Knows: meet.Version(d.knows(who.Call)), ForS: int(seconds(max(lasts, 0))), Sign: d.signOf(who.Call, who.stay(h)),
 	}
+}
+
+// settlesRemovals reports whether a Hello shows that its party needs no more notice of its call's removals. Any other party asks
+// until it has the Welcome. A calm one may stop at a digest that does not list its call, so it must say that it has them.
+func (d *Registrar) settlesRemovals(who Caller, h meet.Hello) bool {
+	if !h.Features.Has(feature.Calm) || h.Leaving || h.Left {
+		return true
+	}
+	lacks, _ := d.lacking(who.Call, who.stay(h), h.Removals)
+	return len(lacks) == 0
 }
 
 // announceMissed is for a roster that has come whole, with no entries that would have announced its last removals.

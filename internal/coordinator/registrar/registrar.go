@@ -187,7 +187,9 @@ func (d *Registrar) Hello(now time.Duration, who Caller, h meet.Hello) (a Answer
 	}
 	d.wantExtra(now, who, h)
 	shown := claimed(d.config.Secret, who, h)
-	d.notifications.answered(now, who.Call, who.stay(h))
+	if d.settlesRemovals(who, h) {
+		d.notifications.answered(now, who.Call, who.stay(h))
+	}
 	if !h.Left && now >= who.Expires && d.lapsed(now, who, h, shown) {
 		return a, ErrExpired
 	} else if shown == nil && now >= who.Expires+ticket.Grace { // or its withdrawals could be written to the log for ever
