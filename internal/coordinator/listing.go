@@ -40,7 +40,7 @@ func (s *server) listReports(w http.ResponseWriter, r *http.Request) (any, *refu
 func (s *server) pageOfReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var after cursor
 	text := r.FormValue("after")
-	if byCell, err := merge.ParseCursor(text); err == nil && merge.IsMerged(text) { // it is from a listing of several cells
+	if byCell, err := merge.ParseCursor(text, s.cells.Cell()); err == nil && merge.IsMerged(text) { // it is from a listing of several cells
 		text = byCell[s.cells.Cell()]
 	}
 	if text != "" && text != "0" {

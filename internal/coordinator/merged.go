@@ -127,11 +127,12 @@ func (s *server) mergeLive(_ http.ResponseWriter, r *http.Request) (any, *refusa
 }
 
 func (s *server) mergeReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
-	after, err := merge.ParseCursor(r.FormValue("after"))
+	m := s.cells.Map()
+	after, err := merge.ParseCursor(r.FormValue("after"), m.Plain[0]) // a cell that was ever alone has all the plain names
 	if err != nil {
 		return nil, malformed(err)
 	}
-	cells := cellmap.Names(s.cells.Map())
+	cells := cellmap.Names(m)
 	for _, cell := range cells {
 		if region := s.keptFromHere(cell); region != "" && inFull(r) {
 			return nil, refuse(http.StatusBadRequest, client.InRegion, "the reports of cell %q stay in %s: list each cell by itself, with ?cell=", cell, region)

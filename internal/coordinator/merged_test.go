@@ -69,6 +69,25 @@ func TestAListingGoesOnAcrossTheGainOfACell(t *testing.T) {
 	first.gets(400, "GET /v1/reports?after=0.x_eu.", first.operator)
 }
 
+func TestAListingOfOneNamedCellGoesOnAcrossTheGainOfAnother(t *testing.T) {
+	need.TimeOrCI(t)
+	keys := newSite(t, 1, time.Hour)
+	us, eu := keys.addCell("us", 1), keys.addCell("eu", 1)
+	us.giveMap(mapOf(us) + "plain: [us]\n")
+	us.startAll()
+	us.fileFor("before", "tech")
+	_, next := us.listFrom("", nil)
+	for _, s := range []*site{us, eu} {
+		s.giveMap(mapOf(us, eu) + "plain: [us]\n")
+	}
+	eu.startAll()
+	eu.awaitCells()
+	eu.fileFor("after@@eu", "tech")
+	if got, _ := eu.listFrom(next, nil); !slices.Equal(got, []string{"after@@eu/tech"}) {
+		t.Errorf("it goes on with %v", got)
+	}
+}
+
 func TestLiveCallsAreListedFromEveryCellOrNotAtAll(t *testing.T) {
 	first, eu := twoCells(t)
 	want := []string{"a", "b@@eu", "c@@eu", "d@@eu", "e"}

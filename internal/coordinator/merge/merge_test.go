@@ -56,7 +56,7 @@ func (w *world) run(d time.Duration) {
 
 // page is sometimes short or empty though there is more, as a search's is.
 func (w *world) page(after string) client.Page {
-	cursor, _ := ParseCursor(after)
+	cursor, _ := ParseCursor(after, "0")
 	pages := map[string]client.Page{}
 	for _, s := range w.cells {
 		from, _ := strconv.Atoi(cursor[s.name])
@@ -148,8 +148,8 @@ func TestListingsAgreeOnTheOrderOfWhatWasStoredBeforeTheyBegan(t *testing.T) {
 func FuzzParseCursor(f *testing.F) {
 	f.Add("0.12-ab_eu.")
 	f.Fuzz(func(t *testing.T, text string) {
-		if c, err := ParseCursor(text); err == nil && strings.Contains(text, nameMark) {
-			if again, err := ParseCursor(c.String()); !maps.Equal(c, again) {
+		if c, err := ParseCursor(text, "0"); err == nil && strings.Contains(text, nameMark) {
+			if again, err := ParseCursor(c.String(), "0"); !maps.Equal(c, again) {
 				t.Errorf("%v is read again as %v, %v", c, again, err)
 			}
 		}

@@ -20,10 +20,10 @@ const nameMark, cellMark = ".", "_"
 // IsMerged tells a Cursor's text from one cell's own.
 func IsMerged(text string) bool { return strings.Contains(text, nameMark) }
 
-// ParseCursor takes one from before there were cells for cell 0's.
-func ParseCursor(text string) (Cursor, error) {
+// ParseCursor takes one from before there were several cells for that of the cell which was alone.
+func ParseCursor(text, alone string) (Cursor, error) {
 	if !IsMerged(text) {
-		return Cursor{backend.FirstCell: text}, nil
+		return Cursor{alone: text}, nil
 	}
 	c := Cursor{}
 	for part := range strings.SplitSeq(text, cellMark) {
