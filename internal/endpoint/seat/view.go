@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/survey"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -51,8 +52,11 @@ func (s *Seats) SetViews(peer wire.Slot, views []View) {
 	}
 	s.views[peer], s.Due = views, 0
 	for _, v := range views {
-		if s.Named(v.ID) == nil {
-			s.learn(table.Entry{ID: v.ID, Addr: v.Addr, Addr6: v.Addr6, Advice: table.Advice{Ring: table.Far}})
+		if s.Named(v.ID) != nil {
+			continue
+		}
+		if y := s.learn(table.Entry{ID: v.ID, Addr: v.Addr, Addr6: v.Addr6, Advice: table.Advice{Ring: table.Far}}); y != nil {
+			y.Hearsay = s.config.Features.Has(feature.RelayedOnly)
 		}
 	}
 }
