@@ -63,3 +63,20 @@ test('sound that waited for the Worker keeps its age, and sound after a gap in t
   for (let ms = 2000; ms < 2120; ms += 10) age(5400 + ms, ms);
   assert.ok(age(7520, 2120) < 1);
 });
+
+test('sound keeps its age while a slow Worker works a backlog off', () => {
+  for (const takesMs of [1, 2, 5, 8]) {
+    const lag = new Lag();
+    for (let ms = 0; ms < 1000; ms += 10) lag.note(ms, ms, 10);
+    for (let ms = 1000, now = 2000; now > ms; ms += 10, now += takesMs) {
+      lag.note(now, ms, 10);
+      assert.ok(lag.ms < 60, `at ${takesMs} ms a piece, sound that was ${now - ms} ms old passed for ${now - ms - lag.ms}`);
+    }
+  }
+});
+
+test('a gap is found in a track that comes in bursts', () => {
+  const lag = new Lag();
+  for (let ms = 0; ms < 1500; ms += 10) lag.note(80 * Math.ceil(ms / 80) + (ms < 1000 ? 0 : 400), ms, 10);
+  assert.ok(Math.abs(lag.ms - 400) < 15, `${lag.ms} ms`);
+});

@@ -4,13 +4,13 @@ import {now} from '../endpoint.js';
 
 // The least lag is forgotten at this rate, which is more than any two clocks drift.
 const FORGET = 0.01;
-// A track's clock counts its samples, so sound that the system lost shows as a lag that lasts. That of a backlog is gone within so many pieces and so long.
+// A track's clock counts its samples, so sound that the system lost shows as a lag that lasts. That of a backlog shrinks within so many pieces and so long.
 const GAP_MS = 30, LASTS_PIECES = 10, LASTS_MS = 100;
 
 /** How far our clock is ahead of a track's, by the sound that has waited least. */
 export class Lag {
   ms = Infinity;
-  /** Since when all has been late, how many pieces, and the least by which. @type {{since: number, pieces: number, ms: number} | undefined} */
+  /** Since when all has been late, how many pieces, and by how much the first was. @type {{since: number, pieces: number, ms: number} | undefined} */
   #late;
 
   /**
@@ -21,9 +21,9 @@ export class Lag {
   note(now, ended, length) {
     const seen = now - ended;
     this.ms = Math.min(this.ms + FORGET * length, seen);
+    if (this.#late && seen < this.#late.ms - length) this.#late = undefined;
     const late = this.#late = seen > this.ms + GAP_MS ? this.#late ?? {since: now, pieces: 0, ms: seen} : undefined;
     if (!late) return;
-    late.ms = Math.min(late.ms, seen);
     if (++late.pieces >= LASTS_PIECES && now >= late.since + LASTS_MS) [this.ms, this.#late] = [late.ms, undefined];
   }
 }
