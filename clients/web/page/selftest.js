@@ -54,6 +54,7 @@ async function run(signal) {
 
   const began = performance.now(), [sender, receiver] = tokens.map(token => new Call({url, token, records: true}));
   signal.addEventListener('abort', () => [sender, receiver].forEach(call => call.hangup().catch(() => {})));
+  if (sender.id != receiver.id || sender.party == receiver.party) return 'This link needs the tokens of two parties to one call.';
   sender.addEventListener('progress', ({detail}) => $('verdict').textContent = `Loading… ${Math.round(100 * detail)}%`);
   const [sent, got] = [sender, receiver].map(call => {
     /** @type {import('./selftest-figures.js').Line[]} */

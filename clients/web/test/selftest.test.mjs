@@ -13,6 +13,13 @@ test('a device calls itself, and is given a result to paste', async t => {
   const result = await page.locator('#result').textContent();
   assert.match(result, /Picture: (av1|h264|vp8), [1-9]\d+ lines[^]*Sound: [1-9]\d*% played[^]*Verdict: /);
   assert.ok(!result.includes(tokens[0].slice(-20)) && !result.includes('127.0.0.1'));
+
+  for (const other of [tokens[0], cluster.run('token', 'another', 'b')]) { // the link is to blame, and not the device
+    const wrong = await open(device, new URL(`selftest.html#${tokens[0]},${other}`, cluster.links[0]).href);
+    await press(wrong, 'Start');
+    await says(wrong, 'Copy the result');
+    assert.match(await wrong.locator('#verdict').textContent(), /^This link needs/);
+  }
 });
 
 test('the verdict goes by the frames that were played, of all that should have been', () => {
