@@ -89,14 +89,14 @@ func (e *Endpoint) limitFor(p *peers.Peer) uint16 {
 	return uint16(min(part, body.MaxLimit))
 }
 
-// channelRate is the bytes a second that messages and marks for a peer may take of our limit and its own, or 0 for any number.
+// channelRate is the bytes a second that messages and marks for a peer may take of our limit, its own and a relay's ceiling, or 0 for any number.
 // They leave ahead of media, so the rest is all that sound and picture have.
 func (e *Endpoint) channelRate(p *peers.Peer) float64 {
 	const (
 		share = 0.1  // which leaves a picture of 135 kbit/s under a limit of 300
 		least = 1500 // a party that took much less would count as stuck: see package messages
 	)
-	if e.sender.Limit().Rate == 0 && p.Run.Wants.Limit == 0 || e.ending.hungUp {
+	if limited := e.sender.Limit().Rate > 0 || p.Run.Wants.Limit > 0 || e.sender.Ceilings().Any(); !limited || e.ending.hungUp {
 		return 0
 	}
 	peers := 0

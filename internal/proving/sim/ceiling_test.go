@@ -101,3 +101,23 @@ func TestSoundGoesApartAndMarkedOnlyToARelayThatSparesIt(t *testing.T) {
 		}
 	}
 }
+
+// Messages leave ahead of media, and on so short a path they could take the whole ceiling.
+func TestMessagesLeaveRoomUnderACeilingForSoundAndThePicture(t *testing.T) {
+	s := wideCall(t)
+	cell := &s.Parties[0].Networks[0]
+	cell.Up.Delay, cell.Down.Delay = 2*ms, 2*ms
+	c := watch(t, s, Options{Seed: 1, Features: squeezing, CeilingKbps: 300})
+	clinic, taken := c.parties[0], 0
+	for at := 2 * time.Second; at < 11*time.Second; at += 50 * ms {
+		if c.Run(at); clinic.endpoint.Send(clinic.now(), make([]byte, 4000)) == nil {
+			taken++
+		}
+	}
+	c.finish()
+	seen, _ := c.count("clinic", "doctor", event.Video, 3, 11)
+	heard, _ := c.count("clinic", "doctor", event.Audio, 3, 11)
+	if seen < 200 || heard != 400 || taken < 20 {
+		t.Errorf("beside %d messages, %d pictures of 240 played, and %d sounds of 400", taken, seen, heard)
+	}
+}
