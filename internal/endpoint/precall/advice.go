@@ -41,6 +41,8 @@ func (w Way) Advice(name string) (advice []string) {
 		say("carries only about %d kbit/s. There will be no picture, and the sound will be thin and may break up.", kbps)
 	case kbps < pictureKbps:
 		say("carries only about %d kbit/s. That is enough for sound, but not for a picture.", kbps)
+	case w.DropsBursts:
+		say("lost much of a burst of packets, so its bandwidth is not known. It is at most about %d kbit/s, and may be too little for a picture. A limit on the link's rate can cause that, or a busy relay.", kbps)
 	case kbps < sharpKbps:
 		say("carries about %d kbit/s. That is enough for sound and a coarse picture.", kbps)
 	default:

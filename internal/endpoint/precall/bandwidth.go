@@ -16,6 +16,8 @@ const (
 	firstBurst, lastBurst = 2, 16
 	// One whose second half took longEnough has measured the link, and the next would only fill its queue.
 	longEnough = 150 * time.Millisecond
+	// A burst has been dropped in part if less than leastWhole came back of what the way's loss would leave.
+	leastWhole = 0.7
 	gaugeBytes = wire.BaseDatagram + wire.IPOverhead
 )
 
@@ -81,6 +83,9 @@ func (c *Check) gauge(now time.Duration, send func(wire.Datagram)) {
 	if up > 0 && down > 0 {
 		g.UpKbps, g.DownKbps = up, down
 	}
+	// One alone may be chance, or the relay's budget, which a machine's networks share.
+	dropped := float64(len(back)) < leastWhole*float64(g.size)*(1-g.result().LossPct/100)
+	g.DropsBursts, g.dropped = dropped && g.dropped, dropped
 	if measured := g.size > firstBurst && max(upTook, downTook) >= longEnough; measured || g.size == lastBurst {
 		c.stage = nil
 		return

@@ -46,6 +46,8 @@ type Way struct {
 	// A relay answers with no more than it was sent, so a downlink that is the wider reads about as the uplink does.
 	UpKbps   int `json:"up_kbps,omitempty"`
 	DownKbps int `json:"down_kbps,omitempty"`
+	// DropsBursts says that much of the last two bursts was lost, as at a policer. The rates are then only what the way carries at most.
+	DropsBursts bool `json:"drops_bursts,omitempty"`
 }
 
 // Best returns the place of the way to a relay that a call would like most, by one transport, or -1. A percent of loss counts as 10 ms.
@@ -77,6 +79,8 @@ type trial struct {
 	timedFrom, timedTo int
 	open               bool
 	cookie             wire.Cookie
+	// dropped says that much of the last burst of Gauges was lost.
+	dropped bool
 }
 
 // A packet was answered at back, and if it is a Gauge came to the relay at there, by that clock, and was echoed at echo.

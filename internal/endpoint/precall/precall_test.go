@@ -26,7 +26,12 @@ type pipe struct {
 	delay      time.Duration
 	// free is when the shaper has passed all that it was given.
 	free time.Duration
+	// polices has it drop what a shaper would hold back.
+	polices bool
 }
+
+// never is when a packet that was dropped arrives.
+const never = time.Duration(math.MaxInt64)
 
 func (p *pipe) arrives(now time.Duration, d wire.Datagram) time.Duration {
 	const bucket, tlsOverhead = 3000, 100
@@ -37,7 +42,11 @@ func (p *pipe) arrives(now time.Duration, d wire.Datagram) time.Duration {
 	if d.TLS {
 		size += tlsOverhead
 	}
-	p.free = max(p.free, now-takes(bucket)) + takes(size)
+	free := max(p.free, now-takes(bucket)) + takes(size)
+	if p.polices && free > now {
+		return never
+	}
+	p.free = free
 	return max(p.free, now) + p.delay
 }
 
@@ -64,7 +73,7 @@ func checked(t *testing.T, up, down pipe, features feature.Set) precall.Way {
 	}
 	var due []arrival
 	cross := func(p *pipe, d wire.Datagram, do func()) {
-		if at := p.arrives(now, d); d.TLS || random.Float64() >= p.loss {
+		if at := p.arrives(now, d); at != never && (d.TLS || random.Float64() >= p.loss) {
 			due = append(due, arrival{at, do})
 			slices.SortStableFunc(due, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 		}
@@ -130,5 +139,18 @@ func TestNothingIsSaidOfBandwidthIfNoRelayCanMeasureIt(t *testing.T) {
 	way := pipe{kbps: 100, delay: 5 * ms}
 	if w := checked(t, way, way, 0); w.UpKbps != 0 || says(w, "kbit/s") || !says(w, "little delay or loss") {
 		t.Errorf("%+v, %q", w, w.Advice("wifi"))
+	}
+}
+
+// What its bucket holds passes at once, and so comes as it would over the widest link.
+func TestAPolicerDoesNotPassForAWideLink(t *testing.T) {
+	wide := pipe{kbps: 20000, delay: 5 * ms}
+	for _, kbps := range []float64{100, 600} {
+		policed := pipe{kbps: kbps, delay: 5 * ms, polices: true}
+		for _, w := range []precall.Way{checked(t, policed, wide, feature.Legs), checked(t, wide, policed, feature.Legs)} {
+			if says(w, "enough for") || !says(w, "not known") {
+				t.Errorf("%v kbit/s: %+v, %q", kbps, w, w.Advice("wifi"))
+			}
+		}
 	}
 }
