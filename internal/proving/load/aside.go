@@ -44,6 +44,25 @@ func (j *judge) gapAside(c call) bool {
 	return c.LongestGapMs > lateMs && j.aside(c.by, c.GapEndedMs-c.LongestGapMs)
 }
 
+// blindest is the largest share of the generators that were set aside as a late gap or set-up began, in percent.
+// Only the others can show whether the product was late then too.
+func (j *judge) blindest(generators []string) (most float64) {
+	began := map[int]bool{}
+	for _, c := range j.calls {
+		if c.Seated && j.gapAside(c) {
+			began[c.GapEndedMs-c.LongestGapMs] = true
+		}
+		if c.DialMs >= 0 && setUp(c) > lateMs && j.aside(c.by, c.DialMs) {
+			began[c.DialMs] = true
+		}
+	}
+	for ms := range began {
+		aside := slices.DeleteFunc(slices.Clone(generators), func(by string) bool { return !j.aside(by, ms) })
+		most = max(most, percent(len(aside), len(generators)))
+	}
+	return most
+}
+
 // rig says whether the run counts at all.
 func (j *judge) rig(parts int) {
 	var generators []string
@@ -64,7 +83,7 @@ func (j *judge) rig(parts int) {
 			}
 		}
 	}
-	ofRun, ofFault := percent(aside, seconds), 0.0
+	ofRun, ofFault, ofMoment := percent(aside, seconds), 0.0, j.blindest(generators)
 	for at := range hit {
 		ofFault = max(ofFault, percent(hitAside[at], hit[at]))
 	}
@@ -73,6 +92,7 @@ func (j *judge) rig(parts int) {
 	lateStart := j.named(func(c call) bool { return c.DialMs < 0 && (!c.Seated || c.FirstMs > 0) })
 	j.goal("all there", len(generators) == parts && heard == len(relays) && lateStart == nil,
 		"records of %d generators of %d, and %d relays of %d; calls of the ramp that were not up at 0 s: %s", len(generators), parts, heard, len(relays), counted(lateStart))
-	j.goal("not void", max(ofRun, ofFault) <= mostAsidePct && len(generators) == parts,
-		"set aside, as their generator was over %d ms behind: %.1f%% of the run, and at most %.1f%% of the calls that one fault hit", behindMs, ofRun, ofFault)
+	j.goal("not void", max(ofRun, ofFault, ofMoment) <= mostAsidePct && len(generators) == parts,
+		"set aside, as their generator was over %d ms behind: %.1f%% of the run, at most %.1f%% of the calls that one fault hit, and at most %.1f%% of the generators as another late wait began",
+		behindMs, ofRun, ofFault, ofMoment)
 }

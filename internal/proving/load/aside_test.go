@@ -56,3 +56,24 @@ func TestOnlyTheWaitsOfAGeneratorThatWasThenBehindAreSetAside(t *testing.T) {
 		}
 	}
 }
+
+// A moment is far under a tenth of the run, and no fault has hit these calls.
+func TestARunIsVoidIfTooFewGeneratorsSawTheMomentThatCallsWereLate(t *testing.T) {
+	for name, late := range map[string]record.Call{
+		"a gap":    {DialMs: -1, LongestGapMs: 8000, GapEndedMs: 58_000},
+		"a set-up": {DialMs: 50_000, SetupMs: new(8000)},
+	} {
+		for lagging, void := range map[int]bool{2: false, 3: true, 20: true} {
+			j, _ := judged(t, lagging, 51*time.Second)
+			for i := range j.calls {
+				if j.calls[i].Hit, j.calls[i].Hits = false, nil; i < lagging {
+					j.calls[i].Call, j.calls[i].Seated = late, true
+				}
+			}
+			j.missed = nil
+			if j.rig(20); slices.Contains(j.missed, "not void") != void {
+				t.Errorf("with %s late at %d generators of 20, all behind, it missed %q", name, lagging, j.missed)
+			}
+		}
+	}
+}
