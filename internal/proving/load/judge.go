@@ -245,14 +245,22 @@ func (j *judge) allListed() bool {
 
 // storm compares the packets that relays were sent a while after an event with those just before it.
 func (j *judge) storm(e scenario.Event) {
-	sent := func(from time.Duration) (n int) {
-		for _, p := range j.pulses(record.Generator, from, from+time.Second) {
-			n += int(p.ToRelays)
+	sent := func(from time.Duration) map[string]int {
+		by := map[string]int{}
+		for name, p := range j.pulses(record.Generator, from, from+time.Second) {
+			by[name] = max(by[name], int(p.ToRelays)) // two pulses may fall within a second
 		}
-		return n
+		return by
 	}
-	share := percent(sent(e.At+stormAfter), sent(e.At-2*time.Second))
-	j.goal(e.Do+", packets", share <= stormPct, "%v after it, relays were sent %.0f%% of what they were before", stormAfter, share)
+	// A generator with no pulse in either second has not been counted, and has not sent nothing.
+	calm, before, after := sent(e.At-2*time.Second), 0, 0
+	for name, n := range sent(e.At + stormAfter) {
+		if was, both := calm[name]; both {
+			before, after = before+was, after+n
+		}
+	}
+	share := percent(after, before)
+	j.goal(e.Do+", packets", before > 0 && share <= stormPct, "%v after it, relays were sent %.0f%% of the %d packets a second before it", stormAfter, share, before)
 }
 
 // calmUntil is the time of the first fault.
