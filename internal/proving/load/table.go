@@ -28,6 +28,8 @@ type phase struct {
 	kept    millis
 	// aside counts the others, and asideLate those of them that were late.
 	aside, asideLate int
+	// never counts those that had no end. They are late, but have no time.
+	never int
 }
 
 func (p *phase) add(ms int, aside bool) {
@@ -42,8 +44,12 @@ func (p *phase) String() string {
 	at := func(pct int) float64 { return float64(p.kept.percentile(pct)) / 1000 }
 	half := at(50) // which sorts them
 	inTime, _ := slices.BinarySearch(p.kept, lateMs+1)
-	return fmt.Sprintf("| %s | %d | %.2f | %.2f | %.2f | %.2f | %.2f | %.2f%% | %d; %d |", p.name, len(p.kept), float64(p.limitMs)/1000,
-		half, at(90), at(99), at(100), percent(len(p.kept)-inTime, len(p.kept)), p.aside, p.asideLate)
+	name, count := p.name, len(p.kept)+p.never
+	if p.never > 0 {
+		name += fmt.Sprintf(" (the times leave out %d that never were)", p.never)
+	}
+	return fmt.Sprintf("| %s | %d | %.2f | %.2f | %.2f | %.2f | %.2f | %.2f%% | %d; %d |", name, count, float64(p.limitMs)/1000,
+		half, at(90), at(99), at(100), percent(count-inTime, count), p.aside, p.asideLate)
 }
 
 // faults are the events that harm relays.
@@ -83,6 +89,8 @@ func (j *judge) phases(stays Stays) {
 	for _, o := range stays.Outcomes {
 		if o.Acked != 0 {
 			reports.add(int(o.Acked-o.Filed), false)
+		} else if o.Filed != 0 {
+			reports.never++
 		}
 	}
 	var all []*phase
@@ -91,7 +99,7 @@ func (j *judge) phases(stays Stays) {
 	}
 	fmt.Fprintln(j.w, "| Phase, in s | Count | Limit | Half | 90% | 99% | Last | Over 1.5 s | Set aside; late of those |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|")
 	for _, p := range append(all, gaps, setUps, reports) {
-		if len(p.kept)+p.aside > 0 {
+		if len(p.kept)+p.aside+p.never > 0 {
 			fmt.Fprintln(j.w, p)
 		}
 	}
