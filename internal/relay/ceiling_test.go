@@ -58,6 +58,10 @@ func TestARelayGivesWayBeforeItRefusesAndKeepsAReserveForFailovers(t *testing.T)
 	if use, _ := r.budget.share(Cost{}.plus(150, seat.at(sharpnessUnder(int(kbps))))); use > 1 || use < 0.95 || kbps < sharpKbps {
 		t.Errorf("under a ceiling of %v the calls would take %.2f of what 100 do at full rate", kbps, use)
 	}
+	// That share is by the relay's own books. Real calls were counted to take the whole budget under about sharpKbps.
+	if kbps > sharpKbps+2*stepKbps {
+		t.Errorf("the ceiling is %v, under which real calls would not fit", kbps)
+	}
 	if probed := seated[0].ask(wire.Probe{}).(wire.ProbeReply); float64(probed.CeilingKbps) != kbps || r.Strain().CeilingKbps != int(kbps) {
 		t.Errorf("a Probe is told %d and the operator %d, where a Ping is told %v", probed.CeilingKbps, r.Strain().CeilingKbps, kbps)
 	}
