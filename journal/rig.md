@@ -8,7 +8,7 @@ Its shims took as much CPU as the relays, any process that fell 100 ms behind vo
 - **Each relay takes the bundles itself** (`relay --in-scenario`). It is the real server, with its housekeeping, health and publishing, and a card for bundles beside its port. The shim is deleted.
 - **A beat carries the weight of the media that it stands for,** by the ceiling that its sender has heard. The card adds those up for each copy that the relay sends, and loses what would need more than 1.25 times the declared capacity. The simulator has the same weights.
 - **A slow relay is part of the test.** `--slow` stops a relay's process for 0.1 to 0.5 s and lets it run for 0.1 to 0.3, from before the ramp. Its lateness voids nothing.
-- **Only a generator's lateness sets a wait aside:** if it was over 100 ms behind between 0.5 s before the wait began and 1.5 s after. How long the wait took has no say. The table shows how many of those were late, and over a tenth voids the run.
+- **Only a generator's lateness sets a wait aside:** if it was over 100 ms behind between 0.5 s before the wait began and 1.5 s after. How long the wait took has no say. The table shows how many of those were late, and over a tenth voids the run. So does a late gap or set-up that is set aside while over a tenth of the generators are.
 - **Nine parties in ten are pages** toward the coordinators, which may be several cells, and all may be calm.
 - **The judge prints the three tables:** each phase beside its limit, each role's cores, and why the last were last. It has two more goals: packets 3 s after a fault, and new seats in a calm minute.
 

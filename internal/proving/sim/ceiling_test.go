@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/media"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
@@ -120,4 +121,11 @@ func TestMessagesLeaveRoomUnderACeilingForSoundAndThePicture(t *testing.T) {
 	if seen < 200 || heard != 400 || taken < 20 {
 		t.Errorf("beside %d messages, %d pictures of 240 played, and %d sounds of 400", taken, seen, heard)
 	}
+}
+
+func TestTheLowestCeilingHasRoomForTheFloorOnALossyLink(t *testing.T) {
+	need.Fix(t, "SQ2")
+	s := thin(t, "kbps: 10000, loss_pct: 10")
+	s.Duration = 12 * time.Second
+	watch(t, s, Options{Seed: 4411, Features: squeezing, CeilingKbps: 300}).finish()
 }
