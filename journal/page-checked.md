@@ -14,8 +14,8 @@ Ignoring a peer's relays altogether was rejected on paper: lists differ, and the
 
 ## Open
 
-- **PG1.** With all routes in a tunnel, a page's card had the bare network's address too. The manual had said that only the VPN's is shown, which holds for native parties. Leaving it off the card would not do, since the browser's checks leave by every network.
-- **PG2.** Three elements of parties that had left were still playing after the call had ended and garbage was collected. Each starts again when it is paused, and its track never ends. To try: pause it in `release`, and release the parties when a call ends.
+- **PC1.** With all routes in a tunnel, a page's card had the bare network's address too. The manual had said that only the VPN's is shown, which holds for native parties. Leaving it off the card would not do, since the browser's checks leave by every network.
+- **PC2.** Three elements of parties that had left were still playing after the call had ended and garbage was collected. Each starts again when it is paused, and its track never ends. To try: pause it in `release`, and release the parties when a call ends.
 - The harness gives every page `keepPicture`, so only `busy.test.mjs` runs a page with the default. No test opens the bundled site in a browser.
 
 ## What held

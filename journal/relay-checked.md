@@ -22,7 +22,7 @@ The junk did not dial again. An address may do that 200 times a second. Junk of 
 - **PU1.** A stamp clears the mark of sound, so a pump that is behind judges what waits in its lanes by size alone. Marked music of over 400 bytes goes with the pictures.
 - **PU2.** One good Ping exempts a connection from the mend. A turn should be bounded in packets, which needs a list of the connections that have more in TLS's buffers. This was found by reading.
 - **XP1.** Four parties joined together. Three lost 1 frame of sound each way, and the one in an extra place 21 to 24. That was the same in calls of 5 and 16 s, squeezed or not, and was 1 with a main place. So it happens once, probably as it joins. It was not traced.
-- **SQ2.** The advice for a full relay names `--capacity-pps`, though that limit came from `--capacity`.
+- **SQ3.** The advice for a full relay names `--capacity-pps`, though that limit came from `--capacity`.
 
 These were only read, and should cost little:
 
