@@ -233,3 +233,10 @@ Alone, a refused call's report passed 5, and the store's tests of a loss and of 
 | Every watch is copied; not run | It has the 2 s of its twins, with real processes. |
 
 The changes for DI4 and CB4 were then undone, so those tests are as at `035223d0` again.
+
+## The flood of Hellos: was it heavy?
+
+`TestReportsAreStoredAndListedDuringAFloodOfHellos` failed once at `cfc11765`, only by its check of its own flood: 1,332 Hellos were unanswered at the last instant, where it wants 1,500. Yet 136,564 had failed, and every report was stored and listed.
+That check is older than the bounded queue, which turns the surplus away at once. A flood now also counts as heavy if half as many Hellos as there are parties were last told to come back. What it asks of the coordinators is unchanged.
+
+Our first replacement counted any Hello without a Welcome. An independent review found that a flood which could not even connect would have passed, and gave this one.

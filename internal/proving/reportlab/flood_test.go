@@ -30,8 +30,8 @@ type flood struct {
 	// afresh closes a connection after each Hello, as new parties would.
 	afresh           bool
 	welcomed, failed atomic.Int64
-	// waiting is how many Hellos have no answer yet.
-	waiting atomic.Int64
+	// waiting is how many Hellos have no answer yet, and turnedAway how many were last told to come back.
+	waiting, turnedAway atomic.Int64
 }
 
 func (f *flood) run(ctx context.Context, t Target) {
@@ -55,9 +55,15 @@ func (f *flood) run(ctx context.Context, t Target) {
 func (f *flood) nag(ctx context.Context, c *client.Client, addr, token string, begin <-chan struct{}) {
 	<-begin
 	var backoff signalling.Backoff
+	var told int64
 	for version, pause := uint64(1), rand.N(time.Second); wait.For(ctx, pause); version++ {
 		f.waiting.Add(1)
 		_, err := c.Hello(ctx, addr, token, meet.Hello{Note: meet.Note{Version: version, Where: make([]byte, 200)}})
+		f.turnedAway.Add(-told)
+		if told = 0; client.Hint(err) > 0 {
+			told = 1
+		}
+		f.turnedAway.Add(told)
 		if f.waiting.Add(-1); err == nil {
 			f.welcomed.Add(1)
 			backoff, pause = signalling.Backoff{}, 20*time.Millisecond
@@ -86,11 +92,11 @@ func pour(t *testing.T, name, keys string, addrs []string) {
 	f.run(t.Context(), Target{Addrs: addrs, Keys: k})
 	fmt.Println("pouring")
 	io.Copy(io.Discard, os.Stdin)
-	fmt.Println(f.welcomed.Load(), f.failed.Load(), f.waiting.Load())
+	fmt.Println(f.welcomed.Load(), f.failed.Load(), f.waiting.Load(), f.turnedAway.Load())
 }
 
 // startFlood returns a function that ends the flood, and says how its Hellos fared.
-func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, failed, waiting int)) {
+func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, failed, waiting, turnedAway int)) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=FloodOfHellos")
 	orders := append([]string{name, filepath.Join(c.dir, "keys")}, c.Addrs...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=", "HARBORLINE_FLOOD="+strings.Join(orders, "\n"))
@@ -101,10 +107,10 @@ func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, f
 	}
 	t.Cleanup(func() { cmd.Wait() })
 	fmt.Fscanln(out, new(string))
-	return func() (welcomed, failed, waiting int) {
+	return func() (welcomed, failed, waiting, turnedAway int) {
 		in.Close()
-		fmt.Fscanln(out, &welcomed, &failed, &waiting)
-		return welcomed, failed, waiting
+		fmt.Fscanln(out, &welcomed, &failed, &waiting, &turnedAway)
+		return welcomed, failed, waiting, turnedAway
 	}
 }
 
@@ -159,18 +165,18 @@ func withstand(t *testing.T, binary, flood string) {
 			t.Errorf("coordinator %d listed %d reports of %d: %v", i, len(listed), len(acked), err)
 		}
 	}
-	welcomed, failed, waiting := stop()
+	welcomed, failed, waiting, turnedAway := stop()
 	if welcomed == 0 {
 		t.Error("no Hello was answered")
 	}
-	if parties := floods[flood].parties; welcomed+failed < parties || waiting < parties/10 {
+	if parties := floods[flood].parties; welcomed+failed < parties || waiting < parties/10 && turnedAway < parties/2 {
 		t.Errorf("%d parties made too thin a flood to show anything", parties)
 	}
 	if after, err := cluster.Leader(ctx); err != nil || after != leader {
 		t.Errorf("coordinator %d led before the flood, and %d after it: %v", leader, after, err)
 	}
-	t.Logf("%d Hellos answered, %d not, and %d still waiting; a report took %v at the median and %v at worst",
-		welcomed, failed, waiting, took[reports/2], took[reports-1])
+	t.Logf("%d Hellos answered, %d not, %d still waiting, and %d told to come back; a report took %v at the median and %v at worst",
+		welcomed, failed, waiting, turnedAway, took[reports/2], took[reports-1])
 }
 
 // deliverEach submits 40 reports a second, each on its own connections. Both results are sorted.
